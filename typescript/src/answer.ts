@@ -18,9 +18,23 @@ export class Answer {
     private readonly body: string,
   ) {}
 
+  /** The refusal of an event that is not worth sending. */
+  static oversized(bytes: number): Answer {
+    const detail = `event 0: it takes ${bytes} bytes, but a text has at most 32 KiB and a url 4 KiB`;
+    return new Answer(413, new Headers(), JSON.stringify({ detail }));
+  }
+
   /** Whether another try would get the same. */
   get isFinal(): boolean {
     return this.status === 501 || (this.status !== 429 && this.status < 500);
+  }
+
+  /** A proxy's refusal does not, and neither does that of a token, which may be in rotation. */
+  get holdsForEveryGateway(): boolean {
+    const isAboutToken = this.status === 401 || this.status === 403;
+    return (
+      this.status === 200 || (this.isFinal && this.headers.has(SESSION_HEADER) && !isAboutToken)
+    );
   }
 
   /** The body of a 200. Anything else is thrown. */
@@ -40,13 +54,19 @@ export class Answer {
     const counted = (positions: readonly number[]) => positions.map((place) => first + place);
     if (this.status !== 200 && this.status !== 409) {
       const refusal = this.refusal();
-      throw refusal.at(counted(refusal.positions));
+      // A 413 is final only for a request of one event.
+      throw refusal.at(counted(this.status === 413 ? [0] : refusal.positions));
     }
     const { saved, duplicates = 0, conflicts = [] } = this.json<Partial<Receipt>>() ?? {};
     if (saved === undefined) {
       throw new FeedshiftError("the answer to a write is not Feedshift's");
     }
     return { saved, duplicates, conflicts: counted(conflicts) };
+  }
+
+  /** How many events a write had saved when it was told to come again. */
+  savedAnyway(): number {
+    return this.json<Partial<Receipt>>()?.saved ?? 0;
   }
 
   refusal(): RefusedError {

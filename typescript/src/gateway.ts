@@ -1,6 +1,7 @@
 export type Traffic = "reads" | "writes";
 
 const SHUNNED_MS = 10_000;
+const ASK_BACK_AFTER_MS = 7000;
 const ASK_AVOIDED_AFTER_MS = 500;
 const ASK_OTHERS_AFTER_MS = 10_000;
 
@@ -20,6 +21,7 @@ export class Gateway {
   private serves: string | null = null;
   private heardAt = 0;
   private failedAt = -Infinity;
+  private wasAskedBack = false;
   private openReads = 0;
   private sumOfStarts = 0;
   private mean = 0;
@@ -46,6 +48,7 @@ export class Gateway {
 
   failed(): void {
     this.failedAt = performance.now();
+    this.wasAskedBack = false;
   }
 
   answered(): void {
@@ -67,6 +70,14 @@ export class Gateway {
     if (isDue) {
       this.heardAt = performance.now();
     }
+    return isDue;
+  }
+
+  /** One that will soon be shunned no more is asked first, or it would hold up calls if it is frozen. */
+  takeDueBack(): boolean {
+    const isDue =
+      this.isShunned && !this.wasAskedBack && performance.now() - this.failedAt > ASK_BACK_AFTER_MS;
+    this.wasAskedBack ||= isDue;
     return isDue;
   }
 

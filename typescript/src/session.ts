@@ -67,14 +67,19 @@ export class Session {
     const lines = events.map(lineOf);
     return this.inTurn(async () => {
       const total: Receipt = { saved: 0, duplicates: 0, conflicts: [] };
+      let uncounted = 0;
       for (let first = 0; first < lines.length;) {
         const rest = lines.slice(first, first + MAX_EVENTS);
         const header = [SESSION_HEADER, this.state] as const;
-        const { answer, sent } = await this.transport.writeFirst(rest, header);
+        const { answer, sent, savedEarlier } = await this.transport.writeFirst(rest, header);
         this.keepToken(answer);
         const receipt = answer.receipt(first);
-        total.saved += receipt.saved;
-        total.duplicates += receipt.duplicates;
+        // What a refused attempt saved comes back as duplicates, in this request or a later one.
+        uncounted += savedEarlier;
+        const ownRepeats = Math.min(uncounted, receipt.duplicates);
+        uncounted -= ownRepeats;
+        total.saved += receipt.saved + ownRepeats;
+        total.duplicates += receipt.duplicates - ownRepeats;
         total.conflicts.push(...receipt.conflicts);
         first += sent;
       }

@@ -1,10 +1,12 @@
 import { Answer, SESSION_HEADER } from "./answer.js";
+import { Checks } from "./checks.js";
 import { inOrder } from "./choice.js";
 import type { Line } from "./encoding.js";
 import { UnavailableError } from "./errors.js";
 import { Gateway, type Traffic } from "./gateway.js";
 import { Hedges } from "./hedges.js";
-import { WriteSize } from "./write-size.js";
+import { Round } from "./round.js";
+import { isOversized, WriteSize } from "./write-size.js";
 
 export interface Options {
   /** All the gateways of the nearest data center. A URL may have a path, as behind a proxy. */
@@ -29,6 +31,14 @@ interface Reply {
   answer: Answer;
 }
 
+interface Written {
+  answer: Answer;
+  /** How many lines the answered request held. */
+  sent: number;
+  /** How many events the refused attempts before it said that they had saved. */
+  savedEarlier: number;
+}
+
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 2000;
 
@@ -43,6 +53,7 @@ export class Transport {
   private readonly attemptTimeoutMs: number;
   private readonly retryForMs: number;
   private readonly size: WriteSize;
+  private readonly checks: Checks;
   private readonly hedges = new Hedges();
   private readonly turns = { reads: 0, writes: 0 };
 
@@ -63,6 +74,10 @@ export class Transport {
     this.attemptTimeoutMs = options.attemptTimeoutMs ?? 10_000;
     this.retryForMs = options.retryForMs ?? 60_000;
     this.size = new WriteSize(this.attemptTimeoutMs);
+    this.checks = new Checks(
+      this.gateways.filter((gateway) => gateway.isNear),
+      (gateway, path, timeoutMs) => this.call(gateway, path, [], undefined, timeoutMs),
+    );
   }
 
   async read(path: string, session: string): Promise<Answer> {
@@ -70,16 +85,23 @@ export class Transport {
     return (await this.retry("reads", (gateway) => this.hedged(gateway, ask))).answer;
   }
 
-  /** Sends the first of the lines and as many more as fit, and says how many that were. */
-  async writeFirst(
-    lines: readonly Line[],
-    header: Header,
-  ): Promise<{ answer: Answer; sent: number }> {
-    const reply = await this.retry("writes", async (gateway) => {
-      const sent = this.size.fitting(lines);
-      return { gateway, answer: await this.post(gateway, sent, header), sent: sent.length };
-    });
-    return reply.answer.status === 413 && reply.sent > 1 ? this.writeFirst(lines, header) : reply;
+  /** Sends the first of the lines, and as many more as fit. */
+  async writeFirst(lines: readonly Line[], header: Header): Promise<Written> {
+    if (lines[0] && isOversized(lines[0])) {
+      return { answer: Answer.oversized(lines[0].bytes.length), sent: 1, savedEarlier: 0 };
+    }
+    let savedEarlier = 0;
+    for (;;) {
+      const { answer, sent } = await this.retry("writes", async (gateway) => {
+        const fitting = this.size.fitting(lines);
+        const answer = await this.post(gateway, fitting, header);
+        savedEarlier += answer.isFinal ? 0 : answer.savedAnyway();
+        return { gateway, answer, sent: fitting.length };
+      });
+      if (answer.status !== 413 || sent === 1) {
+        return { answer, sent, savedEarlier };
+      }
+    }
   }
 
   private async retry<R extends Reply>(
@@ -88,15 +110,12 @@ export class Transport {
   ): Promise<R> {
     const start = performance.now();
     for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
-      this.checkIdleGateways();
+      this.checks.beginDue();
       const troubles: string[] = [];
       let waitMs = pause;
       let untrusted = 0;
-      let staysNear = false;
-      for (const gateway of inOrder(this.gateways, traffic, this.turns[traffic]++)) {
-        if (staysNear && !gateway.isNear) {
-          continue;
-        }
+      const round = new Round(inOrder(this.gateways, traffic, this.turns[traffic]++), this.checks);
+      for await (const gateway of round) {
         try {
           const reply = await attempt(gateway);
           if (reply.answer.isFinal) {
@@ -111,8 +130,11 @@ export class Transport {
           }
           if (reply.answer.headers.has("Feedshift-Ready")) {
             gateway.answered();
+            round.refusedBy(gateway);
             // The other side may lack the reader's own writes, unless its session asks for that side.
-            staysNear ||= traffic === "reads" && gateway.isNear && refusal.field !== SESSION_HEADER;
+            if (traffic === "reads" && gateway.isNear && refusal.field !== SESSION_HEADER) {
+              round.stayNear();
+            }
             continue;
           }
         } catch (error) {
@@ -135,18 +157,9 @@ export class Transport {
     }
   }
 
-  private checkIdleGateways(): void {
-    for (const gateway of this.gateways) {
-      if (gateway.isNear && gateway.takeDueCheck()) {
-        // Without an answer, the gateway's last word stands.
-        this.call(gateway, "/healthz", []).catch(() => {});
-      }
-    }
-  }
-
   /**
-   * Asks a second gateway too if the first is late, and takes its answer if that is a success. It is
-   * never one of the other data center, which may lack the reader's own writes.
+   * Asks a second gateway too if the first is late, and takes its answer if that settles the read.
+   * It is never one of the other data center, which may lack the reader's own writes.
    */
   private hedged(first: Gateway, ask: (gateway: Gateway) => Promise<Reply>): Promise<Reply> {
     return new Promise((resolve, reject) => {
@@ -156,7 +169,7 @@ export class Transport {
         );
         if (first.isNear && second && this.hedges.tryTake()) {
           ask(second).then(
-            (reply) => reply.answer.status === 200 && resolve(reply),
+            (reply) => reply.answer.holdsForEveryGateway && resolve(reply),
             () => {},
           );
         }
@@ -218,6 +231,7 @@ export class Transport {
     path: string,
     headers: Header[],
     body?: Uint8Array<ArrayBuffer>,
+    timeoutMs = this.attemptTimeoutMs,
   ): Promise<Answer> {
     const response = await this.fetch(gateway.url + path, {
       method: body ? "POST" : "GET",
@@ -227,7 +241,7 @@ export class Transport {
       },
       body,
       redirect: "manual",
-      signal: AbortSignal.timeout(this.attemptTimeoutMs),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     gateway.heard(response.headers);
     return new Answer(response.status, response.headers, await response.text());

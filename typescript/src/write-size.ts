@@ -2,8 +2,17 @@ import type { Line } from "./encoding.js";
 
 export const MAX_EVENTS = 10_000;
 const MAX_BYTES = 8 << 20;
+const MAX_EVENT_BYTES = 1 << 20;
 const LEAST_BYTES = 16 << 10;
 const SHRINKAGE = 8;
+
+/**
+ * No valid event comes near this size. Its upload could time out or be cut off again and again,
+ * which would fail the events around it, so it is never sent.
+ */
+export function isOversized(line: Line): boolean {
+  return line.bytes.length > MAX_EVENT_BYTES;
+}
 
 /**
  * How much one request takes. Buffers hide how far an upload has come, so a thin link looks like a
@@ -21,7 +30,7 @@ export class WriteSize {
     let bytes = 0;
     const end = head.findIndex((line, index) => {
       bytes += line.bytes.length;
-      return index > 0 && bytes > Math.min(this.mostBytes, this.ceiling);
+      return index > 0 && (bytes > Math.min(this.mostBytes, this.ceiling) || isOversized(line));
     });
     return end < 0 ? head : head.slice(0, end);
   }

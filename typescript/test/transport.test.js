@@ -84,3 +84,69 @@ for (const [trouble, reply] of [
     assert.deepEqual(ids, times(2000, String));
   });
 }
+
+test("a call stays near if a gateway that has failed is ready again", async () => {
+  let down = "a";
+  const status = (host) => (host === down ? 502 : 200);
+  const { client, hosts } = scripted(
+    ({ url }) => ({ status: status(url.host) }),
+    TWO_SIDES,
+    status,
+  );
+  await read(client, 1);
+  down = "b";
+  await read(client, 2);
+  assert.equal(hosts(), "abbaa");
+});
+
+test("a ready gateway gets one more try before a call goes abroad", async () => {
+  const options = { ...TWO_SIDES, gateways: ["http://a"] };
+  const fails = (_, number) => [1, 3, 4].includes(number) && { status: 502 };
+  const { client, hosts } = scripted(fails, options, () => 200);
+  await read(client, 2);
+  assert.equal(hosts(), "aaaaz");
+});
+
+test("calls do not each wait for a silent side", { timeout: 20_000 }, async () => {
+  const fails = ({ url }) => url.host !== "z" && { status: 502 };
+  const { client, hosts } = scripted(fails, TWO_SIDES, () => new Promise(() => {}));
+  await read(client, 100);
+  assert.equal(hosts(), `ab${"z".repeat(100)}`);
+});
+
+test("a second gateway's word that a post is deleted ends the read", async () => {
+  const replies = { 41: { freezes: true }, 42: { status: 410 } };
+  const { client } = scripted((_, n) => replies[n], { ...TWO_SIDES, attemptTimeoutMs: 2000 });
+  await read(client, 40);
+  assert.equal(await client.session().post({ author: 1, id: 2 }), null);
+});
+
+test("what a refused attempt saved is no duplicate, even if requests then shrink", async () => {
+  const replies = [
+    { status: 429, json: { saved: 3 } },
+    { status: 413, text: "<html>" },
+    { json: { saved: 0, duplicates: 2 } },
+    { json: { saved: 0, duplicates: 2 } },
+  ];
+  const { client } = scripted(() => replies.shift());
+  const receipt = await client.session().saveAll(times(4, (id) => follow(1, id)));
+  assert.deepEqual(receipt, { saved: 3, duplicates: 1, conflicts: [] });
+});
+
+for (const [length, reply] of [
+  [50_000, { status: 413, text: "<html>" }],
+  [2_000_000, { status: 502, text: "<html>" }],
+]) {
+  test(`an event of ${length} bytes that cannot be sent fails alone`, async () => {
+    const saved = { headers: { "Feedshift-Chains": "continued" } };
+    const { client } = scripted(({ bytes }) => (bytes > 40_000 ? reply : saved), { retryForMs: 0 });
+    const events = [follow(1), { ...follow(2), text: "x".repeat(length) }, follow(3)];
+    const batcher = client.batcher();
+    const outcomes = await Promise.allSettled(events.map((event) => batcher.add(event)));
+    assert.deepEqual(
+      outcomes.map(({ status, reason }) => reason?.status ?? status),
+      ["fulfilled", 413, "fulfilled"],
+    );
+    await assert.rejects(client.session().saveAll(events), { status: 413, positions: [1] });
+  });
+}

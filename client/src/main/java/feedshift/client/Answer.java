@@ -2,6 +2,7 @@ package feedshift.client;
 
 import java.net.http.HttpHeaders;
 import java.time.Duration;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -14,6 +15,16 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(tools.jackson.databind.cfg.DateTimeFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
           .build();
+
+  /** The refusal of an event that is not worth sending. */
+  static Answer oversized(int bytes) {
+    String detail =
+        "event 0: it takes " + bytes + " bytes, but a text has at most 32 KiB and a url 4 KiB";
+    return new Answer(
+        413,
+        HttpHeaders.of(Map.of(), (name, value) -> true),
+        JSON.writeValueAsBytes(Map.of("detail", detail)));
+  }
 
   <T> T as(Class<T> type) {
     try {
@@ -35,7 +46,9 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
   Receipt receipt(int first) {
     if (status != 200 && status != 409) {
       RefusedException refusal = refusal();
-      throw refusal.position() < 0 ? refusal : refusal.at(first + refusal.position());
+      // A 413 is final only for a request of one event.
+      int position = status == 413 ? 0 : refusal.position();
+      throw position < 0 ? refusal : refusal.at(first + position);
     }
     JsonNode counts = as(JsonNode.class);
     if (!counts.has("saved")) {
@@ -45,6 +58,11 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
         counts.path("saved").asInt(),
         counts.path("duplicates").asInt(),
         counts.path("conflicts").valueStream().map(position -> first + position.asInt()).toList());
+  }
+
+  /** How many events a write had saved when it was told to come again. */
+  int savedAnyway() {
+    return problem().path("saved").asInt(0);
   }
 
   RefusedException refusal() {
@@ -73,6 +91,12 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
   /** Whether another try would get the same. A view that is off, or being built, gives 501. */
   boolean isFinal() {
     return (status < 500 && status != 429) || status == 501;
+  }
+
+  /** A proxy's refusal does not, and neither does that of a token, which may be in rotation. */
+  boolean holdsForEveryGateway() {
+    boolean isFromGateway = headers.firstValue(Transport.SESSION_HEADER).isPresent();
+    return status == 200 || (isFinal() && isFromGateway && status != 401 && status != 403);
   }
 
   /** Whether the gateway has refused only this call, and serves others. */

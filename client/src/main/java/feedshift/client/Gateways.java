@@ -25,6 +25,9 @@ final class Gateways {
 
   private static final Duration SHUNNED_FOR = Duration.ofSeconds(10);
 
+  /** It leaves time for a check, so that a gateway which is still frozen holds up no call. */
+  private static final Duration ASKED_BACK_AFTER = Duration.ofSeconds(7);
+
   /** One data center's gateways. */
   private record Side(List<URI> urls, Balancer balancer) {
     Side(List<URI> urls) {
@@ -37,6 +40,7 @@ final class Gateways {
   private final Hedges hedges = new Hedges();
   private final AtomicInteger turn = new AtomicInteger();
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
+  private final Map<URI, Long> unaskedSinceNanos = new ConcurrentHashMap<>();
   private final Map<URI, Integer> openRequests = new ConcurrentHashMap<>();
 
   Gateways(List<URI> nearest, List<URI> fallbacks) {
@@ -69,6 +73,20 @@ final class Gateways {
         .filter(nearest.balancer::isDueACheck)
         .mapToObj(nearest.urls::get)
         .toList();
+  }
+
+  /** The nearest gateways that will soon be shunned no more. Each is given once for a failure. */
+  List<URI> dueBack() {
+    List<URI> due = new ArrayList<>();
+    unaskedSinceNanos.forEach((gateway, since) -> {
+      if (System.nanoTime() - since > ASKED_BACK_AFTER.toNanos()
+          && unaskedSinceNanos.remove(gateway, since)
+          && isNearest(gateway)
+          && isShunned(gateway)) {
+        due.add(gateway);
+      }
+    });
+    return due;
   }
 
   void heard(URI gateway, HttpHeaders headers) {
@@ -121,6 +139,7 @@ final class Gateways {
 
   void failed(URI gateway) {
     failedAtNanos.put(gateway, System.nanoTime());
+    unaskedSinceNanos.put(gateway, System.nanoTime());
     tell(gateway, (balancer, number) -> balancer.setDown(number, true));
   }
 
@@ -139,7 +158,7 @@ final class Gateways {
     return isNearest(gateway) ? nearest : fallbacks;
   }
 
-  private boolean isShunned(URI gateway) {
+  boolean isShunned(URI gateway) {
     Long failedAt = failedAtNanos.get(gateway);
     return failedAt != null && System.nanoTime() - failedAt < SHUNNED_FOR.toNanos();
   }

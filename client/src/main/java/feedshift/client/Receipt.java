@@ -3,7 +3,7 @@ package feedshift.client;
 import java.util.List;
 
 /**
- * What became of some events. After a retry, those that the first attempt saved count as
+ * What became of some events. Those that were saved by an attempt whose answer was lost count as
  * duplicates.
  *
  * @param conflicts the places of the events that were not saved, since their identity was saved

@@ -8,6 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ public final class Session {
   record PostBatch(Map<String, @Nullable Entry> posts) {}
 
   private final Transport transport;
+  private final Lock turn = new ReentrantLock();
   private volatile String token;
   private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
@@ -78,13 +82,18 @@ public final class Session {
   public Receipt save(List<Event> events) {
     int saved = 0;
     int duplicates = 0;
+    int savedEarlier = 0;
     List<Integer> conflicts = new ArrayList<>();
     for (int first = 0; first < events.size(); ) {
       Transport.Outcome outcome = write(events.subList(first, events.size()));
       Receipt receipt = outcome.answer().receipt(first);
       first += outcome.events();
-      saved += receipt.saved();
-      duplicates += receipt.duplicates();
+      // What a refused attempt saved comes back as duplicates, in this request or a later one.
+      savedEarlier += outcome.savedEarlier();
+      int ownRepeats = Math.min(savedEarlier, receipt.duplicates());
+      savedEarlier -= ownRepeats;
+      saved += receipt.saved() + ownRepeats;
+      duplicates += receipt.duplicates() - ownRepeats;
       conflicts.addAll(receipt.conflicts());
     }
     return new Receipt(saved, duplicates, List.copyOf(conflicts));
@@ -173,12 +182,14 @@ public final class Session {
   }
 
   /** Takes the user in the path of a home feed or a follow, who is its viewer. */
-  synchronized Answer read(String path, String query, long owner) {
+  Answer read(String path, String query, long owner) {
     long reader = viewerParameter.isEmpty() ? owner : viewer;
-    Answer answer = transport.read(path + "?" + query + viewerParameter, token, reader);
-    keepToken(answer);
-    behind = answer.behind();
-    return answer;
+    return inTurn(() -> {
+      Answer answer = transport.read(path + "?" + query + viewerParameter, token, reader);
+      keepToken(answer);
+      behind = answer.behind();
+      return answer;
+    });
   }
 
   static RefusedException conflict() {
@@ -186,11 +197,25 @@ public final class Session {
         409, "this actor and id were saved before with other content", 0, "id", new int[0]);
   }
 
-  /** Tokens cannot be merged, so each call must start from the last one's. */
-  private synchronized Transport.Outcome write(List<Event> events) {
-    Transport.Outcome outcome = transport.writeFirst(events, Transport.SESSION_HEADER, token);
-    keepToken(outcome.answer());
-    return outcome;
+  private Transport.Outcome write(List<Event> events) {
+    return inTurn(() -> {
+      Transport.Outcome outcome = transport.writeFirst(events, Transport.SESSION_HEADER, token);
+      keepToken(outcome.answer());
+      return outcome;
+    });
+  }
+
+  /**
+   * Tokens cannot be merged, so each call must start from the last one's. A monitor would tie up a
+   * virtual thread's carrier for the whole call, before Java 24.
+   */
+  private <T> T inTurn(Supplier<T> call) {
+    turn.lock();
+    try {
+      return call.get();
+    } finally {
+      turn.unlock();
+    }
   }
 
   private void keepToken(Answer answer) {

@@ -5,7 +5,6 @@ import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,13 +29,17 @@ final class Transport {
   private static final String EVENTS_PATH = "/v1/events";
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 2000;
-  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A final answer, and how many events its request held. */
-  record Outcome(Answer answer, int events) {}
+  /**
+   * A final answer, and how many events its request held.
+   *
+   * @param savedEarlier how many events the refused attempts before it said that they had saved
+   */
+  record Outcome(Answer answer, int events, int savedEarlier) {}
 
   private final HttpClient http;
   private final Gateways gateways;
+  private final Checks checks;
   private final String token;
   private final Duration attemptTimeout;
   private final Duration retryFor;
@@ -54,6 +57,7 @@ final class Transport {
     this.token = token;
     this.attemptTimeout = attemptTimeout;
     this.retryFor = retryFor;
+    checks = new Checks(http, gateways);
     size = new WriteSize(attemptTimeout);
   }
 
@@ -71,11 +75,16 @@ final class Transport {
 
   /** Sends the first of the events, and as many more as fit. An empty header is left out. */
   Outcome writeFirst(List<Event> events, String header, String value) {
+    if (WriteSize.isOversized(events.get(0))) {
+      return new Outcome(Answer.oversized(events.get(0).json().length), 1, 0);
+    }
+    int savedEarlier = 0;
     Outcome outcome;
     do {
       outcome = send(EVENTS_PATH, events, header, value);
+      savedEarlier += outcome.savedEarlier();
     } while (outcome.answer().status() == 413 && outcome.events() > 1);
-    return outcome;
+    return new Outcome(outcome.answer(), outcome.events(), savedEarlier);
   }
 
   /** How many of the first events a request would take now. */
@@ -106,26 +115,24 @@ final class Transport {
   private Outcome retry(HttpRequest.Builder request, String path, List<Event> events)
       throws InterruptedException {
     boolean isRead = events.isEmpty();
+    int savedEarlier = 0;
     long start = System.nanoTime();
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       List<String> troubles = new ArrayList<>();
       long waitMillis = pause;
       int untrusted = 0;
-      gateways.dueACheck().forEach(this::check);
-      List<URI> round = gateways.inOrder(isRead ? Traffic.READS : Traffic.WRITES);
-      boolean staysNear = false;
-      for (URI gateway : round) {
-        if (staysNear && !gateways.isNearest(gateway)) {
-          continue;
-        }
+      checks.beginDue();
+      Round round = new Round(gateways, checks, isRead ? Traffic.READS : Traffic.WRITES);
+      for (URI gateway = round.next(); gateway != null; gateway = round.next()) {
         try {
           List<Event> sent = events.subList(0, size.fitting(events));
           Attempt read = isRead ? get(gateway, request, path) : null;
           Answer answer = read != null ? read.await() : post(gateway, request, sent);
           if (answer.isFinal()) {
             gateways.answered(read != null ? read.gateway() : gateway);
-            return new Outcome(answer, sent.size());
+            return new Outcome(answer, sent.size(), savedEarlier);
           }
+          savedEarlier += answer.savedAnyway();
           troubles.add(gateway + ": " + answer.refusal().getMessage());
           waitMillis = Math.max(waitMillis, answer.retryAfter().toMillis());
           if (answer.status() == 429) {
@@ -133,12 +140,14 @@ final class Transport {
           }
           if (answer.isFromReadyGateway()) {
             gateways.answered(gateway);
+            round.refusedBy(gateway);
             // The other side may lack the reader's own writes, unless its session asks for that
             // side.
-            staysNear |=
-                isRead
-                    && gateways.isNearest(gateway)
-                    && !answer.refusal().field().equals(SESSION_HEADER);
+            if (isRead
+                && gateways.isNearest(gateway)
+                && !answer.refusal().field().equals(SESSION_HEADER)) {
+              round.stayNear();
+            }
             continue;
           }
         } catch (ExecutionException e) {
@@ -166,31 +175,15 @@ final class Transport {
     }
   }
 
-  /** A gateway behind a proxy may have a path of its own. */
-  private static URI locate(URI gateway, String path) {
-    return gateway.resolve(gateway.getRawPath().replaceFirst("/+$", "") + path);
-  }
-
   private static boolean isAboutCertificate(Throwable failure) {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
         .anyMatch(CertificateException.class::isInstance);
   }
 
-  /** Learns in the background whether a gateway that gets no requests wants them again. */
-  @SuppressWarnings("FutureReturnValueIgnored") // without an answer, its last word stands
-  private void check(URI gateway) {
-    HttpRequest request =
-        HttpRequest.newBuilder(locate(gateway, "/healthz"))
-            .version(HttpClient.Version.HTTP_1_1)
-            .timeout(CHECK_TIMEOUT)
-            .build();
-    http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-        .thenAccept(response -> gateways.heard(gateway, response.headers()));
-  }
-
   /**
    * Asks the gateway, and a second one too if it is late. Gives the second's attempt only if that
-   * succeeds first. The loser runs to its end, since cancelling it would close its connection.
+   * settles the read first. The loser runs to its end, since cancelling it would close its
+   * connection.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // the attempts' outcomes have any failure
   private Attempt get(URI gateway, HttpRequest.Builder request, String path)
@@ -209,7 +202,7 @@ final class Transport {
           second
               .outcome()
               .thenAccept(answer -> {
-                if (answer.status() == 200) {
+                if (answer.holdsForEveryGateway()) {
                   ended.add(second);
                 }
               });
@@ -261,6 +254,10 @@ final class Transport {
 
   private Attempt begin(URI gateway, HttpRequest.Builder request, String path) {
     return Attempt.begin(
-        http, gateways, gateway, request.uri(locate(gateway, path)).build(), attemptTimeout);
+        http,
+        gateways,
+        gateway,
+        request.uri(Attempt.locate(gateway, path)).build(),
+        attemptTimeout);
   }
 }

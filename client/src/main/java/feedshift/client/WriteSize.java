@@ -11,6 +11,7 @@ final class WriteSize {
   static final int MAX_EVENTS = 10_000;
 
   private static final int MAX_BYTES = 8 << 20;
+  private static final int MAX_EVENT_BYTES = 1 << 20;
   private static final int LEAST_BYTES = 16 << 10;
   private static final int SHRINKAGE = 8;
 
@@ -22,13 +23,22 @@ final class WriteSize {
     this.attemptTimeout = attemptTimeout;
   }
 
+  /**
+   * No valid event comes near this size. Its upload could time out or be cut off again and again,
+   * which would fail the events around it, so it is never sent.
+   */
+  static boolean isOversized(Event event) {
+    return event.json().length > MAX_EVENT_BYTES;
+  }
+
   /** How many of the first events fit one request; at least one. */
   int fitting(List<Event> events) {
     long bytes = 0;
     int count = 0;
     for (Event event : events) {
       bytes += event.json().length + 1;
-      if (count == MAX_EVENTS || (count > 0 && bytes > Math.min(mostBytes, ceiling))) {
+      boolean fits = bytes <= Math.min(mostBytes, ceiling) && !isOversized(event);
+      if (count == MAX_EVENTS || (count > 0 && !fits)) {
         break;
       }
       count++;

@@ -53,6 +53,15 @@ class HedgedReadTest {
   }
 
   @Test
+  void aSecondGatewaysWordThatAPostIsDeletedEndsTheRead() throws Exception {
+    try (var one = new ScriptedGateway();
+        var other = new ScriptedGateway(one.statuses)) {
+      Session session = earnHedge(clientOf(one, other), one, STALL, 410);
+      assertThat(session.post(new PostId(1, 2))).isEmpty();
+    }
+  }
+
+  @Test
   void aHedgeThatIsRefusedLeavesTheReadToItsFirstGateway() throws Exception {
     try (var one = new ScriptedGateway();
         var other = new ScriptedGateway(one.statuses)) {

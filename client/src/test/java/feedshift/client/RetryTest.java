@@ -196,6 +196,48 @@ class RetryTest {
     }
   }
 
+  @Test
+  void whatARefusedAttemptSavedIsNoDuplicateEvenIfRequestsThenShrink() throws IOException {
+    try (var gateway = new ScriptedGateway(429, 413, 409, 409)) {
+      String repeats = "{\"saved\":0,\"duplicates\":2,\"conflicts\":[0]}";
+      gateway.problems.addAll(List.of("{\"saved\":3}", "{}", repeats, repeats));
+      assertThat(client(gateway).build().session().save(Collections.nCopies(6, EVENT)))
+          .isEqualTo(new Receipt(3, 1, List.of(0, 3)));
+    }
+  }
+
+  @Test
+  void anEventThatAProxyFindsTooLargeFailsAlone() throws Exception {
+    try (var gateway = new ScriptedGateway(413, 200, 413)) {
+      assertOnlyTheLongOneFails(gateway, 30_000);
+    }
+  }
+
+  @Test
+  void anEventFarAboveTheLimitsIsNeverSent() throws Exception {
+    try (var gateway = new ScriptedGateway()) {
+      assertOnlyTheLongOneFails(gateway, 2_000_000);
+      assertThat(gateway.seen).map(Seen::body).containsExactly(EVENT + "\n", EVENT + "\n");
+    }
+  }
+
+  private static void assertOnlyTheLongOneFails(ScriptedGateway gateway, int length)
+      throws InterruptedException {
+    Event large = Event.of(1, 2, Instant.EPOCH).edit(3, "x".repeat(length));
+    List<CompletableFuture<Integer>> statuses = new ArrayList<>();
+    try (Batcher batcher = client(gateway).build().batcher()) {
+      synchronized (batcher) {
+        for (Event event : List.of(EVENT, large, EVENT)) {
+          statuses.add(
+              batcher
+                  .add(event)
+                  .handle((token, e) -> e == null ? 200 : ((RefusedException) e).status()));
+        }
+      }
+    }
+    assertThat(statuses).map(CompletableFuture::join).containsExactly(200, 413, 200);
+  }
+
   private static Feedshift.Builder client(ScriptedGateway gateway) {
     return Feedshift.builder(List.of(gateway.url()), "token");
   }

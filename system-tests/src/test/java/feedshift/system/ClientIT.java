@@ -62,7 +62,9 @@ class ClientIT {
     long other = newId();
     Session session = client.session().viewer(user);
     assertThat(session.rating(restaurant).average()).isEmpty();
-    assertThat(session.posts(user).page(null).top()).isNull();
+    String ofNothing = session.posts(user).page(null).top();
+    assertThat(ofNothing).isNotNull();
+    assertThat(session.posts(user).newerThan(ofNothing).page(null).top()).isNull();
     session.save(by(user, 1).review(restaurant, 4, "good"));
     String top = session.posts(user).page(null).top();
     session.save(

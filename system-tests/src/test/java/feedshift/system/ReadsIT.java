@@ -95,7 +95,7 @@ class ReadsIT {
     assertThat(last.ids()).isEqualTo(ids.subList(200, 250));
     assertThat(last.ok().path("next").isNull()).isTrue();
     assertThat(east.read("/v1/users/" + newId() + "/posts").ok())
-        .isEqualTo(json("{\"entries\":[],\"next\":null}"));
+        .isEqualTo(json("{\"entries\":[],\"top\":\"AAEAAACN3DeY\",\"next\":null}"));
   }
 
   @ParameterizedTest

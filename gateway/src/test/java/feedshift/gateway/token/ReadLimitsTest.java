@@ -100,7 +100,7 @@ class ReadLimitsTest {
     sim.cluster.show();
     sim.write(IntStream.range(0, 7).mapToObj(id -> checkin(1, id)).toArray(String[]::new));
     assertThat(sim.get("/v1/restaurants/8/feed?viewer=1").text())
-        .isEqualTo("{\"entries\":[],\"next\":null}");
+        .isEqualTo("{\"entries\":[],\"top\":\"AAEAAACN3DeY\",\"next\":null}");
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * clock stands still, and then needs no heartbeats.
  */
 public final class ProcessClock {
-  public static final ProcessClock SHARED = new ProcessClock(System::nanoTime);
+  public static final ProcessClock SHARED = new ProcessClock(BootClock::nanoTime);
 
   /** A loop's own timers, which go by the system's clock. */
   public interface SystemTimers {

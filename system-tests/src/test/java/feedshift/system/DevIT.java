@@ -65,6 +65,19 @@ class DevIT {
   }
 
   @Test
+  void takesATokenThatAnEarlierStartReplaced() throws IOException {
+    for (String token : List.of("one", "two", "one")) {
+      try (DevServer dev = new DevServer(launcher, temp, "--dir", "data", "--token", token)) {
+        dev.east().write(Events.checkin(1)).ok();
+        dev.east()
+            .withToken(token.equals("one") ? "two" : "one")
+            .get("/v1/users/1/feed")
+            .problem(401);
+      }
+    }
+  }
+
+  @Test
   void leavesNothingBehindWithoutAFolder() throws IOException {
     try (DevServer dev = new DevServer(launcher, temp)) {
       dev.east().write(Events.checkin(1)).ok();

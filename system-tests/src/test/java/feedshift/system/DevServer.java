@@ -25,7 +25,8 @@ final class DevServer extends Cluster {
     ProcessBuilder builder = new ProcessBuilder(command).directory(temp.toFile());
     builder.environment().put("FEEDSHIFT_JAVA_OPTS", "-Djava.io.tmpdir=" + temp);
     process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    token = after("Token: ");
+    int given = command.indexOf("--token");
+    token = given < 0 ? after("Token: ") : command.get(given + 1);
     url = URI.create(after("Ready at "));
   }
 

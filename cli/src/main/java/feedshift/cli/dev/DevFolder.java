@@ -41,6 +41,16 @@ record DevFolder(Path dir) {
     return new Tokens(kept.appToken(), adminToken == null ? kept.adminToken() : adminToken);
   }
 
+  /**
+   * Each start is a newer cluster file, or its nodes would refuse a token that has been replaced.
+   */
+  long nextGeneration() throws IOException {
+    Path file = dir.resolve("dev-generation");
+    long next = 1 + (Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0);
+    PrivateFiles.replace(file, next + "\n");
+    return next;
+  }
+
   void announce(ClusterConfig config) {
     new Credentials(config.tokens(), null).writeBeside(clientFile());
     ClientFile.of(config).write(clientFile());

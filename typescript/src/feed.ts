@@ -13,7 +13,7 @@ export interface Refresh {
 
 /** A feed, newest first. Iterating over it fetches each page when it is needed. */
 export class Feed extends Paged<Page> implements AsyncIterable<Entry> {
-  /** Reads all that has entered the feed since a {@link Page.top}. An empty feed had no top. */
+  /** Reads all that has entered the feed since a {@link Page.top}. Even an empty feed has one. */
   async refresh(top: string | undefined): Promise<Refresh> {
     const pages: Page[] = [];
     try {

@@ -87,7 +87,7 @@ export interface Totals {
 
 export interface Page {
   entries: Entry[];
-  /** What a later refresh starts from. An empty page has none. */
+  /** What a later refresh starts from. Of empty pages, only a feed's plain first page has one. */
   top?: string;
   /** The following page's cursor, or null on the last page. */
   next: string | null;

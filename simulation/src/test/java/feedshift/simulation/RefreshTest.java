@@ -313,6 +313,34 @@ class RefreshTest {
     });
   }
 
+  @Test
+  void theFirstRefreshOfAFeedThatWasEmptyIsGuardedToo() {
+    play(s -> {
+      Screen screen = new Screen(s, READERS_FEED, 1);
+      assertThat(screen.refresh(EAST)).isEmpty();
+      show(s, post(s, AUTHOR, 1, -1000), post(s, AUTHOR, 2, 0));
+      assertThat(screen.nextPage(EAST)).containsExactly(2L);
+      show(s, s.app.unfollow(READER, 5001, AUTHOR));
+      assertThat(s.app.get(WEST, screen.path()).status()).isEqualTo(410);
+    });
+  }
+
+  @Test
+  void marksOfPostsThatAreGoneMakeRoomForOthers() {
+    play(s -> {
+      long other = Scenario.CROWD;
+      show(s, s.app.follow(READER, 1, other), post(s, AUTHOR, 0, -HOUR));
+      show(s, App.each(1, 1000, id -> post(s, other, id, 5 * HOUR + id)));
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      show(s, s.app.unfollow(READER, 2, other));
+      for (long id = 1; id < 4; id++) {
+        show(s, post(s, AUTHOR, id, 0));
+        assertThat(screen.refresh(EAST)).containsExactly(id);
+        assertThat(screen.refresh(WEST)).isEmpty();
+      }
+    });
+  }
+
   /** Release 0.2.0 gave only such tops, and today a later page does. */
   @Test
   void aTopThatIsOnlyAPlaceBeginsAChain() {

@@ -33,6 +33,9 @@ public final class Paging {
   /** The unfollows of a feed's reader where they do not matter, or are not known. */
   static final long NOT_COUNTED = -1;
 
+  /** The {@code top} of an empty feed. Without one, its first refresh would lack the guards. */
+  private static final String NOTHING_SEEN = new Cursor(new FeedKey(0, 0, 0)).encode();
+
   private static final long RECENT_MILLIS = RefreshClock.RECENT.toMillis();
 
   private final int limit;
@@ -62,7 +65,8 @@ public final class Paging {
       int limit, @Nullable Cursor cursor, @Nullable Cursor newerThan, RefreshClock.Reading time) {
     this.limit = limit;
     this.time = time;
-    reloadAt = newerThan == null ? 0 : newerThan.guard();
+    long guard = newerThan == null ? 0 : newerThan.guard();
+    reloadAt = guard == 0 && time.mayLast() ? time.nowMillis() : guard;
     if (cursor == null && reloadAt != 0 && !time.isBehind() && time.nowMillis() >= reloadAt) {
       throw reload("a data center was behind for too long");
     }
@@ -160,12 +164,20 @@ public final class Paging {
       return new Cursor(first);
     }
     Coverage seen = cover(read, horizon);
-    if (!seen.isFull() || horizon.equals(horizonByClock)) {
+    boolean marksAll = carryOverTo(seen) && !seen.isFull();
+    if (horizon.equals(horizonByClock) || (marksAll && seen.fitsAToken())) {
       return new Cursor(first, seen, "", reloadAt);
     }
     // A side that has caught up owes late posts only until its lost time is no longer recent.
     long owedUntil = time.nowMillis() + (time.isBehind() ? 0 : RECENT_MILLIS);
-    return new Cursor(first, cover(read, horizonByClock), "", owedUntil);
+    Coverage byClock = cover(read, horizonByClock);
+    carryOverTo(byClock);
+    return new Cursor(first, byClock, "", owedUntil);
+  }
+
+  /** It is empty for a later page, and for a refresh, whose reader keeps the one that they have. */
+  String topOfEmptyPage() {
+    return after == null && had == null ? NOTHING_SEEN : "";
   }
 
   private Coverage cover(long[] read, FeedKey from) {
@@ -177,11 +189,16 @@ public final class Paging {
       }
       seen.add(Coverage.Mark.of(entry));
     }
-    if (had != null) {
-      // This data center may lack them so far, or an unfollow may hide them for a while.
-      had.marks().forEach(seen::add);
-    }
     return seen;
+  }
+
+  /**
+   * Keeps the marks of entries that are missing now, since this data center may lack them so far,
+   * or an unfollow may hide them for a while. They may be gone for good, so they get only the room
+   * that is left. Returns whether that was enough.
+   */
+  private boolean carryOverTo(Coverage seen) {
+    return had == null || seen.carryOver(had);
   }
 
   /**

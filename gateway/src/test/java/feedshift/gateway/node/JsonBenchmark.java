@@ -79,7 +79,7 @@ final class JsonBenchmark {
                   new Query.Page(
                       FeedKind.HOME,
                       1,
-                      new Paging(50, null, null, new RefreshClock.Reading(TIME, 0, false)),
+                      new Paging(50, null, null, new RefreshClock.Reading(TIME, 0, false, false)),
                       false),
                   row,
                   0,

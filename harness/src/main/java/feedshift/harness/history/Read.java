@@ -124,7 +124,10 @@ final class Read {
         (isPage || isList) && !body.required("next").isNull()
             ? body.required("next").stringValue()
             : "";
-    top = isPage && !body.required("entries").isEmpty() ? body.required("top").stringValue() : "";
+    top =
+        isPage && !body.required("entries").isEmpty()
+            ? body.required("top").stringValue()
+            : body.path("top").asString("");
     if (isRating) {
       fact = new Rating(body.required("reviews").longValue(), body.required("stars").longValue());
       return;

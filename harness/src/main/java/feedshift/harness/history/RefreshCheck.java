@@ -176,8 +176,8 @@ final class RefreshCheck {
     }
 
     private void endRefresh() {
+      top = first.top.isEmpty() ? top : first.top;
       if (!first.entries.isEmpty()) {
-        top = first.top;
         Place start = Place.of(first.entries.getFirst());
         highest = start.isAbove(highest) ? start : highest;
       }

@@ -17,6 +17,7 @@ import feedshift.core.api.ControlApi.Status;
 import feedshift.core.api.ControlApi.StoreOrders;
 import feedshift.core.api.ControlApi.StoreReport;
 import feedshift.core.api.Cut;
+import feedshift.core.api.DcState;
 import feedshift.core.api.FlowApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.PlanApi;
@@ -107,6 +108,9 @@ final class Leader {
 
   void begin() {
     controller.planner().awaitCarryOver(ledger.origin());
+    if (DcState.isAbandoned(Objects.requireNonNull(ledger.origin()).peer())) {
+      controller.planner().noteRemoteIsAbandoned();
+    }
     remoteCuts.poll();
     publisher.publish();
     loop.execute(this::decide);
@@ -157,6 +161,13 @@ final class Leader {
   LogOrders logReport(ControlApi.LogReport report) {
     controller.planner().report(report);
     return new LogOrders(LogApi.Place.of(held().positions(), report.partition()));
+  }
+
+  /** Has the cuts take all that has been mirrored, and refuses until the visible one holds it. */
+  void requireAllMirroredShown() {
+    if (!controller.planner().admitRestOfMirror(held())) {
+      throw new Refused(Refused.Reason.NOT_READY, "not all mirrored events are shown yet");
+    }
   }
 
   FlowApi.BulkPace paceBulk(FlowApi.BulkReport report) {

@@ -30,6 +30,7 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +62,7 @@ final class Warden {
   private final int[] others;
   private final int[] replicas;
   private final PeerEraWatch peerEras;
+  private final long startedAt;
   private long leadsSince;
   private long complainAt;
   private long peerServedAt;
@@ -77,6 +79,10 @@ final class Warden {
   private boolean isConfirmed;
   private boolean isTurnedAway;
   private boolean wasForked;
+
+  /** When this replica was last current and had an origin that serves, or null. */
+  private @Nullable Long unstoppedAt;
+
   private Refilling refilling;
   private Rewind rewind;
 
@@ -102,6 +108,7 @@ final class Warden {
     replicas = ControlRole.replicas(layout, dc);
     peerEras = new PeerEraWatch(layout, dc, ledger);
     complainAt = now() + QUIET_MILLIS;
+    startedAt = now();
     peerServedAt = now();
     isChecked = others.length == 0;
     wasForked = isForked(ledger.origin());
@@ -170,17 +177,22 @@ final class Warden {
     onChange.run();
   }
 
-  /** It does nothing while the other data center is heard to serve, or this one does not. */
-  void abandonPeer() {
+  /** It may not while the other data center is heard to serve, or this one does not. */
+  boolean mayAbandonPeer() {
     Origin own = ledger.origin();
-    if (own != null
+    return own != null
         && mayMakeCuts()
-        && own.peer() != 0
+        && others.length > 0
         && !DcState.isAbandoned(own.peer())
-        && now() - peerServedAt > SILENCE_TO_ABANDON_MILLIS) {
-      LOG.warn("An operator has abandoned the {}", dc.other());
-      record(own.pairedWith(DcState.abandoned(own.peer())));
-    }
+        && now() - peerServedAt > SILENCE_TO_ABANDON_MILLIS;
+  }
+
+  /** Call only if {@link #mayAbandonPeer}. A side that has never joined gets a lineage for this. */
+  void abandonPeer() {
+    Origin own = Objects.requireNonNull(ledger.origin());
+    long gone = own.peer() == 0 ? DcState.drawLineage(loop.random()) : own.peer();
+    LOG.warn("An operator has abandoned the {}", dc.other());
+    record(own.pairedWith(DcState.abandoned(gone)));
   }
 
   void leading(boolean leading) {
@@ -225,6 +237,7 @@ final class Warden {
     if (origin == null || !log.isCurrent()) {
       return;
     }
+    noteIfUnstopped(origin);
     if (lacksPeer(origin) && now() >= complainAt) {
       complainAt = now() + COMPLAINT_PERIOD_MILLIS;
       LOG.warn(
@@ -247,6 +260,12 @@ final class Warden {
         }
         record(origin.in(Phase.SERVING));
       }
+    }
+  }
+
+  private void noteIfUnstopped(Origin origin) {
+    if (origin.isServing()) {
+      unstoppedAt = now();
     }
   }
 
@@ -320,7 +339,9 @@ final class Warden {
         peerEras.ended(),
         newest.rowStore(),
         ledger.earlierRowStore(),
-        ledger.views());
+        ledger.views(),
+        !isChecked,
+        origin.halt() == null || unstoppedAt == null ? 0 : Math.max(1, now() - unstoppedAt));
   }
 
   void heard(LogState state) {
@@ -333,6 +354,11 @@ final class Warden {
     Halt halt = origin.halt();
     if (origin.phase() == Phase.REFILLING) {
       refilling.heard(state);
+    } else if (halt != null && origin.isLeftBehind()) {
+      // No length of the log ends this stop, so it keeps its reason and names no partition.
+      if (loss != null && halt.cause() != Cause.SHORT) {
+        record(origin.haltedBy(new Halt(Cause.SHORT, halt.reason())));
+      }
     } else if (loss != null && !origin.isHaltedBy(Cause.SHORT)) {
       String reason = "in partition " + state.partition() + ", " + loss.reason();
       record(origin.haltedBy(new Halt(Cause.SHORT, reason, state.partition(), loss.position())));
@@ -391,11 +417,12 @@ final class Warden {
 
   private void heard(Introduction other) {
     peer = other;
-    peerServedAt = other.origin().isServing() ? now() : peerServedAt;
+    peerServedAt = Pairing.barsAbandonment(other.origin()) ? now() : peerServedAt;
     Origin own = ledger.origin();
     if (own == null || !log.isCurrent()) {
       return;
     }
+    noteIfUnstopped(own);
     isTurnedAway = own.phase() == Phase.FOUNDING && judge(own, other).equals(own);
     if (leads && !isRecording) {
       Origin next = judge(own, other);
@@ -404,7 +431,7 @@ final class Warden {
       }
       if (next.version() != own.version()) {
         change(own, next, other.origin());
-      } else if (Pairing.isWitness(own, other.origin())) {
+      } else if (Pairing.isWitness(own, other, now() - startedAt)) {
         vouch();
       }
     }

@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A data center goes on without one that an operator has declared gone, and later takes it back.
@@ -104,6 +106,94 @@ class AbandonedSideTest {
     cluster.cutLink();
     world.runFor(Duration.ofSeconds(5));
     assertThat(app.answer(left, read(null)).headerMap()).containsKey(BEHIND);
+  }
+
+  @Test
+  void whatWasMirroredIsShownAndExportedFromTheFirstMoment() {
+    Cluster cluster = start(5);
+    App app = new App(cluster);
+    cluster.kill(cluster.nodes(Dc.WEST, Role.CONTROL));
+    String session = write(app, Dc.WEST, 1);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.kill(cluster.nodes(Dc.WEST));
+    abandonTheWest(cluster);
+
+    assertThat(app.once(Dc.EAST, read(null)).json().path("entries")).hasSize(1);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(app.once(Dc.EAST, read(session)).status()).isEqualTo(200);
+    Http.Call export = new Http.Call("GET", "/v1/admin/export", "admin", null, new byte[0]);
+    assertThat(app.once(Dc.EAST, export).text()).contains("photo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itAcknowledgesNothingThoughItsControlHearsNothing(boolean isControlDead) {
+    Cluster cluster = start(6);
+    App app = new App(cluster);
+    int[] control = cluster.nodes(Dc.WEST, Role.CONTROL);
+    if (isControlDead) {
+      cluster.kill(control);
+    } else {
+      cluster.world.partition(control, cluster.nodes(Dc.EAST));
+    }
+    write(app, Dc.WEST, 1);
+    abandonTheWest(cluster);
+
+    cluster.world.runFor(Duration.ofSeconds(2));
+    Http.Reply reply = app.once(Dc.WEST, App.write(List.of(app.photo(AUTHOR, 2))));
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.text()).contains("it was abandoned");
+    assertThat(app.once(Dc.WEST, read(null)).status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, gone back in time", "false, feedshift vouch"})
+  void aSideThatHasStoppedConfirmsNoDisks(boolean isAbandoned, String reason) {
+    Cluster cluster = start(7);
+    App app = new App(cluster);
+    Disks old = Disks.of(cluster);
+    if (isAbandoned) {
+      cluster.kill(cluster.nodes(Dc.WEST));
+      abandonTheWest(cluster);
+    }
+    write(app, isAbandoned ? Dc.EAST : Dc.WEST, 1);
+    for (Dc dc : List.of(Dc.WEST, Dc.EAST)) {
+      cluster.world.runFor(Duration.ofSeconds(8));
+      old.putBack(cluster.nodes(dc));
+    }
+
+    cluster.world.runFor(Duration.ofSeconds(8));
+    assertThat(app.once(Dc.EAST, read(null)).text()).contains(reason);
+    assertThat(app.once(Dc.WEST, read(null)).text()).contains("has stopped");
+  }
+
+  @Test
+  void itCallsOffARefillThatStandsStill() {
+    Cluster cluster = start(8);
+    cluster.refill(Dc.WEST);
+    cluster.kill(cluster.nodes(Dc.WEST, Role.LOG));
+    cluster.world.runFor(Duration.ofSeconds(3));
+    abandonTheWest(cluster);
+
+    cluster.kill(cluster.nodes(Dc.WEST));
+    cluster.start(cluster.nodes(Dc.WEST));
+    cluster.world.runFor(Duration.ofSeconds(8));
+    assertThat(DcState.isAbandoned(cluster.askControl(Dc.EAST, DcApi.STATE).peerLineage()))
+        .isTrue();
+    cluster.refill(Dc.WEST);
+    cluster.awaitReady(Duration.ofSeconds(90));
+  }
+
+  private static Cluster start(long seed) {
+    SimWorld world = new SimWorld(seed);
+    Cluster cluster = new Cluster(world, Shape.plain(64 << 20), new Diary(world));
+    world.runFor(Duration.ofSeconds(2));
+    return cluster;
+  }
+
+  private static void abandonTheWest(Cluster cluster) {
+    cluster.world.runFor(Duration.ofSeconds(12));
+    assertThat(abandonPeerOf(cluster, Dc.EAST)).isTrue();
   }
 
   private static boolean abandonPeerOf(Cluster cluster, Dc dc) {

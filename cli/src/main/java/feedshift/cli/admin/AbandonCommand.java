@@ -9,7 +9,6 @@ import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,17 +31,26 @@ public final class AbandonCommand implements Callable<Integer> {
       description = "The data center that is gone: east or west.")
   Dc gone = Dc.WEST;
 
+  /** Whether control's leader took the last call. It refuses while mirrored events wait. */
+  private boolean isHeard;
+
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     ClusterConfig config = target.read();
     if (config.dcs().size() == 1) {
       throw Failure.usage("this cluster has only one data center");
     }
     Dc survivor = gone.other();
     try (Probe probe = new Probe(config)) {
-      if (!Deadline.after(WAIT)
-          .await(() -> probe.abandonPeerOf(survivor) && hasAbandoned(probe.state(survivor)))) {
-        throw whyNot(probe.state(survivor));
+      DcState before = RefillCommand.awaitState(probe, survivor);
+      if (before == null) {
+        throw whyNot(probe);
+      }
+      if (before.isServing() && before.peerLineage() == 0) {
+        RefillCommand.requireExpectsAJoin(target, survivor);
+      }
+      if (!Deadline.after(WAIT).await(() -> tryToAbandon(probe))) {
+        throw whyNot(probe);
       }
     }
     System.out.printf(
@@ -51,20 +59,27 @@ public final class AbandonCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static boolean hasAbandoned(@Nullable DcState state) {
+  private boolean tryToAbandon(Probe probe) {
+    isHeard = probe.abandonPeerOf(gone.other());
+    DcState state = probe.state(gone.other());
     return state != null && DcState.isAbandoned(state.peerLineage());
   }
 
-  private Failure whyNot(@Nullable DcState state) {
+  private Failure whyNot(Probe probe) {
+    DcState state = probe.state(gone.other());
     if (state == null) {
       return new Failure(Failure.UNREACHABLE, "control in the " + gone.other() + " has no leader");
     }
+    if (!state.isServing()) {
+      return Failure.failed(state.why());
+    }
+    if (!isHeard) {
+      return Failure.failed(
+          "the %1$s has yet to show all events that it has from the %2$s. If the %2$s still takes writes, stop its nodes. Check that the nodes of the %1$s are ready and run this release, and run this again"
+              .formatted(gone.other(), gone));
+    }
     return Failure.failed(
-        !state.isServing()
-            ? state.why()
-            : state.peerLineage() == 0
-                ? "the " + gone + " has never joined"
-                : "the %s still serves, so it is left alone. Stop its nodes first. The %s must also run release 0.9.0 or later"
-                    .formatted(gone, gone.other()));
+        "the %s still serves or has begun a refill, so it is left alone. Stop its nodes first. The %s must also run this release"
+            .formatted(gone, gone.other()));
   }
 }

@@ -5,7 +5,6 @@ import feedshift.core.api.Eras;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
-import feedshift.runtime.LeftOutIfNull;
 import feedshift.runtime.Method;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +49,8 @@ public final class PeerApi {
    * @param rowStore that of its newest cut
    * @param earlierRowStore the one that served before that, if it is not row store 0
    * @param views its optional views, if any is enabled
+   * @param isUnchecked whether it waits for a witness or an operator to confirm its disks
+   * @param stoppedMillis how long ago it saw its data center stop, or 0 if it has not seen that
    */
   public record Introduction(
       Origin origin,
@@ -61,7 +62,9 @@ public final class PeerApi {
       @Nullable Eras callersEras,
       int rowStore,
       int earlierRowStore,
-      @LeftOutIfNull ViewApi.@Nullable States views) {}
+      ViewApi.@Nullable States views,
+      boolean isUnchecked,
+      long stoppedMillis) {}
 
   /**
    * About how long a cut of the callee's takes to become readable at the caller's.

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows control's {@link DcState} for one role. While control is out of reach, the last state
- * stands. A node that has outlived its data center's history restarts, since all that it holds in
- * memory is of the old one.
+ * stands, unless the {@link PeerWatch} objects. A node that has outlived its data center's history
+ * restarts, since all that it holds in memory is of the old one.
  */
 public final class DcWatch {
   private static final Logger LOG = LoggerFactory.getLogger(DcWatch.class);
@@ -33,6 +33,7 @@ public final class DcWatch {
   private final Loop loop;
   private final Layout layout;
   private final LeaderFinder control;
+  private final PeerWatch peerWatch;
 
   /** Such a node waits for nothing from the other data center, so it must not serve beside one. */
   private final boolean startedAlone;
@@ -61,6 +62,7 @@ public final class DcWatch {
   public static DcWatch start(Host host, Loop loop, Layout layout) {
     DcWatch watch = new DcWatch(host, loop, layout);
     loop.execute(watch::poll);
+    loop.execute(watch.peerWatch::start);
     return watch;
   }
 
@@ -71,6 +73,7 @@ public final class DcWatch {
     askedNanos = host.nanoTime();
     startedAlone = layout.config().needsRestartForJoin(layout.node(host.node()));
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
+    peerWatch = new PeerWatch(host, loop, layout);
   }
 
   /** How often a node of a serving data center asks. A large cluster spares control's leader. */
@@ -80,7 +83,9 @@ public final class DcWatch {
 
   /** The state, or null until control has answered. Safe on any thread. */
   public @Nullable DcState state() {
-    return state;
+    DcState held = state;
+    String why = peerWatch.whyStopped();
+    return held != null && why != null && held.isServing() ? stopped(held, why) : held;
   }
 
   /** A time before control gave any {@link #state} that is read afterwards. Safe on any thread. */
@@ -93,7 +98,7 @@ public final class DcWatch {
    * the node does not serve, so that its cuts then reach nobody. Safe on any thread.
    */
   public long lineage() {
-    DcState held = state;
+    DcState held = state();
     return held != null && held.isServing() ? held.lineage() : DcState.UNKNOWN_LINEAGE;
   }
 
@@ -189,6 +194,7 @@ public final class DcWatch {
     doubtfulAnswers = 0;
     served = heard.isServing() ? heard : served;
     state = heard;
+    peerWatch.heardOwn(heard);
     askedNanos = pollNanos;
     pollAgain(
         heard.isServing()

@@ -187,9 +187,12 @@ public final class Session {
         : HOMES[(int) (issuer & 1)] == dc;
   }
 
+  /** What only an abandoned data center has counts as lost. */
   public boolean hasLostAnything() {
     dropWhatWasLost();
-    return loss != Loss.NONE || joined.stream().anyMatch(Session::hasLostAnything);
+    return loss != Loss.NONE
+        || joined.stream().anyMatch(Session::hasLostAnything)
+        || (node != null && node.hasAbandonedPeer() && awaits(node.dc().other(), node.safeCut()));
   }
 
   /**

@@ -1,0 +1,25 @@
+# After `abandon`, mirrored events were never shown or exported
+
+## Found by
+
+An independent test of whole data centers, by a model.
+
+## How it showed
+
+The west lost control, saved more events, died and was abandoned. The east had mirrored them, but its reads and exports left them out, with no warning.
+
+## Cause
+
+`CutPlanner` admitted mirrored events only through the other side's cuts, and none would come.
+
+## Fix
+
+Control first shows all that it has mirrored, and records the abandonment only once the visible cut holds that. In the other order, an export just after the command would still have been short.
+It waits until the mirror has been still for two seconds, so `abandon` refuses while the other side keeps taking writes. While the peer is abandoned, every cut takes all that is mirrored, which also mends a cluster that release 0.9.0 left so.
+
+Nobody knows in which order the lost side showed those events, so one cut takes them all. That has two costs. If they are seconds of work for the stores, reads get 503 for that long.
+And if one partition's mirror was further than another's, an event may be shown although an earlier one never arrived.
+
+## Test
+
+`AbandonedSideTest.whatWasMirroredIsShownAndExportedFromTheFirstMoment` and `faults/abandon_hides_events_that_were_mirrored.py`.

@@ -89,6 +89,23 @@ class JoinedSessionsTest {
   }
 
   @Test
+  void aChainThatAwaitsAnAbandonedSideIsLost() {
+    String own = sessionOf(api.write(checkin(1, 1)));
+    api.cluster.state =
+        new DcState(
+            2,
+            EAST_LINEAGE,
+            DcState.Phase.SERVING,
+            "",
+            DcState.abandoned(WEST_LINEAGE),
+            true,
+            List.of());
+    api.world.runFor(Duration.ofSeconds(1));
+    api.headers.put("feedshift-chains", unmirroredWrite() + "," + own);
+    assertThat(api.write(checkin(2, 2)).headers()).containsEntry(Chains.HEADER, "lost,continued");
+  }
+
+  @Test
   void aChainIsNotContinuedUntilItIsKnownWhatARestartKept() {
     Eras eras = new Eras(List.of(era(100, Eras.Era.ALL)));
     announce(2, eras);

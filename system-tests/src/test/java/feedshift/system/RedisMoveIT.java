@@ -148,6 +148,7 @@ class RedisMoveIT {
 
   @Test
   void aCopyFailsIfAnotherRedisProcessTakesOver() throws Exception {
+    Shell.run(command(Step.BEGIN)).succeeded();
     ProcessBuilder printing =
         command(Step.COPY).command("bash", "-c", "python3 docs/redis/move.py copy");
     Process copy = printing.start();

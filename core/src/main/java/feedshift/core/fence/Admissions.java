@@ -21,6 +21,9 @@ final class Admissions {
    */
   private final Map<Integer, Long> doubtedAfter = new HashMap<>();
 
+  /** By such a node, the process that has said so. */
+  private final Map<Integer, Long> doubters = new HashMap<>();
+
   private long greetings;
 
   /** Numbers a greeting that is about to be sent. */
@@ -36,10 +39,18 @@ final class Admissions {
       admitted.remove(node);
     }
     if (answer.isAdmitted() && !answer.isRecorded()) {
+      if (doubterOn(node) != answer.process()) {
+        doubters.put(node, answer.process());
+        doubtedAfter.remove(node);
+      }
       return doubtedAfter.putIfAbsent(node, greetings) == null;
     }
     doubtedAfter.remove(node);
     return false;
+  }
+
+  long doubterOn(int node) {
+    return doubters.getOrDefault(node, 0L);
   }
 
   /**

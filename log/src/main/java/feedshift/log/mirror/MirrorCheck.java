@@ -8,7 +8,9 @@ import feedshift.log.partition.RecentEntries;
 import feedshift.log.partition.StreamChecksum;
 import feedshift.runtime.Loop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -31,6 +33,9 @@ public final class MirrorCheck {
 
   private final Set<Integer> differing = new HashSet<>();
 
+  /** By the other side's replicas that answer, how far their mirrors reach. */
+  private final Map<Integer, Long> ends = new HashMap<>();
+
   private long askedAt;
 
   public MirrorCheck(Partition partition, Loop loop, RecentEntries recent, LogReader reader) {
@@ -43,6 +48,18 @@ public final class MirrorCheck {
 
   /** Whether a majority agrees, since any one replica may lag. It asks again if that is due. */
   public boolean isPassed() {
+    askIfDue();
+    return agreeing.size() > Layout.RAFT_REPLICAS / 2;
+  }
+
+  /** Whether the other side has events that this log lacks. It asks again if that is due. */
+  public boolean isShort() {
+    askIfDue();
+    long own = partition.homePosition(recent.committed().place());
+    return ends.values().stream().anyMatch(end -> end > own);
+  }
+
+  private void askIfDue() {
     long now = partition.host().nanoTime();
     if (now - askedAt >= TIMEOUT.toNanos()) {
       askedAt = now;
@@ -54,10 +71,9 @@ public final class MirrorCheck {
             new MirrorApi.Seal(partition.number()),
             TIMEOUT,
             end -> compare(node, end),
-            _ -> {});
+            _ -> ends.remove(node));
       }
     }
-    return agreeing.size() > Layout.RAFT_REPLICAS / 2;
   }
 
   /** Whether the other side has had its chance to object, and has not. */
@@ -69,10 +85,12 @@ public final class MirrorCheck {
   /** What was seen says nothing about a later stop. */
   public void forget() {
     agreeing.clear();
+    ends.clear();
   }
 
   private void compare(int node, MirrorApi.Sealed end) {
     agreeing.remove(node);
+    ends.put(node, end.position());
     if (end.position() > partition.homePosition(recent.committed().place())) {
       return;
     }

@@ -48,6 +48,7 @@ public final class Provenance {
   private boolean isProving;
   private boolean isCarrying = true;
   private boolean isCleared;
+  private boolean isShort;
   private boolean hasComplained;
 
   public Provenance(
@@ -121,6 +122,11 @@ public final class Provenance {
     return state != null && state.phase() == DcState.Phase.STOPPED;
   }
 
+  /** Whether it has stopped, and this log lacks what the other side has. Call on the loop. */
+  public boolean isShort() {
+    return isShort;
+  }
+
   /** Whether the other data center has agreed to refill this one, and the refill goes on. */
   public boolean isRefilling() {
     DcState state = provenState();
@@ -177,6 +183,7 @@ public final class Provenance {
     if (isCleared && !isStopped) {
       mirrorCheck.forget();
     }
+    isShort = isStopped && mirrorCheck.isShort();
     stopMark.follow(state, mayReport(), partition.homePosition(end.place()));
     DcApi.Loss loss = witnesses.lossAt(end);
     if (loss != null || (leads && !state.isServing())) {

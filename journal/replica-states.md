@@ -62,9 +62,9 @@ On real processes and three busy cores, a side with one dead node served again 1
 - A reboot loses the receipts, and so does a restart of their givers.
 - Two replaced machines that return together are a majority of the old group.
 
-## Two open bugs that the table does not settle
+## Two bugs that the table does not settle
 
-[A late old disk](bugs/late-old-disk-lets-a-lagging-newest-one-in.md) is in the same state as a newest disk that had fallen behind, and its peers say the same, so no row can tell them apart.
+[A late old disk](bugs/late-old-disk-lets-a-lagging-newest-one-in.md) is in the same state as a newest disk that had fallen behind, so no row can tell them apart. Only the other side can show that the running member is short.
 [The needless 409](bugs/quiet-side-put-back-gives-a-needless-409.md) is decided by eras, above any one group.
 
 ## Naming the remedy

@@ -23,7 +23,7 @@ Both files are read through `PatientDisk`, as row copies are. An error is damage
 
 A start takes 10 s longer for each such file with a bad sector, and 20 s for control's ballot, which is read twice.
 
-If all three checkpoints are really damaged, the side needs a refill. A node's other small files, such as its roster, are still given up at the first error.
+If all three checkpoints are really damaged, the side needs a refill. Since 0.9.1 the roster is read in the same way. A node's other small files are still given up at the first error.
 
 ## Test
 

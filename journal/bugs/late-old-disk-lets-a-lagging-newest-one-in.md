@@ -1,4 +1,4 @@
-# An old disk that never joined the stopped group lets a lagging newest one in (open)
+# An old disk that never joined the stopped group lets a lagging newest one in
 
 ## Found by
 
@@ -14,16 +14,17 @@ Their logs name the way out, an empty disk for the odd one. No event is lost.
 A restarted replica joins a stopped group if it is the fuller of two that may be on newest disks. The late old disk has never been in the group, so it lacks [the mark](old-disks-that-restart-take-in-a-newest-one.md), and counts as the other of the two.
 It can be the very same as a newest disk that had fallen behind. If the two are equal, whichever asks first joins, so the outcome is a race.
 
-## What was considered
+## Fix
 
-None of these was built.
+During a stop, every log replica asks how far the other side's mirror reaches, and its status says if its whole log is shorter. A restarted replica does not join such a member, unless its own log is at least as late. A majority would be of no use there, since the stop would not end. The status gained a last field.
+
+This needs the link, and a member that has run on since the stop. Without those, the race and its way out remain.
+
+Two other ways were considered, and not built.
 
 - Never joining a marked member. A group that has lost nothing would then lack a majority when two of its nodes change disks for another group's sake, and the stop ends only on every partition's report.
-- Joining only a group that is not known to be short. Control names only the first short partition, and a replica forgets its own evidence at a restart.
 - Marking a disk that was up when the stop began. That would mark a complete newest disk too, and miss a node that starts later.
-
-The second is the likeliest, if control kept every partition's loss and told the replicas.
 
 ## Test
 
-`faults/late_old_disk_lets_a_lagging_newest_one_in.py` fails.
+`PutBackTest.aLateOldDiskLetsNoLaggingNewestOneIn` and `faults/late_old_disk_lets_a_lagging_newest_one_in.py`.

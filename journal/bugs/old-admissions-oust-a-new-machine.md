@@ -19,7 +19,7 @@ A node that hears such an answer greets all of control at once, so a new machine
 
 If two control nodes get an older file before the new machine is recorded, the old one can still come back. That is the documented way to put a mistyped address right.
 
-An independent reading found one gap, which has not been shown in a run: a peer that dies after its doubt, and before it records the machine, leaves that doubt standing, so admissions from then on stay good.
+An independent reading found one gap, which has not been shown in a run: a peer that dies after its doubt, and before it records the machine, left that doubt standing, so admissions from then on stayed good. Since 0.9.1 a greeting names the process that doubted, in a new last field, and any other process starts a new doubt. `AdmissionsTest` fails without that.
 
 ## Test
 

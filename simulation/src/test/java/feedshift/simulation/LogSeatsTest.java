@@ -6,6 +6,7 @@ import feedshift.cli.cluster.LogPlanner;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
@@ -73,6 +74,18 @@ class LogSeatsTest {
             Purges.purge(s.cluster, s.app, dc);
             assertThat(Purges.search(s.cluster, dc)).isEmpty();
           }
+        });
+  }
+
+  @Test
+  void aNodeWhoseDiskHangsHearsOfEveryMove() {
+    play(
+        SEED,
+        s -> {
+          SimDisk disk = s.world.disk(spares(s, Dc.EAST)[0]);
+          disk.setHung(true);
+          moveTo(s, Dc.WEST, spares(s, Dc.WEST));
+          disk.setHung(false);
         });
   }
 

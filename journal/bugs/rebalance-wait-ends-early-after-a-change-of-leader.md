@@ -1,7 +1,5 @@
 # A rebalance ends early after a change of leader
 
-This bug is open.
-
 ## Found by
 
 An independent test of [the fix for added seats](rebalance-leaves-a-content-shard-with-two-copies.md) on real processes, by a model.
@@ -12,12 +10,12 @@ A rebalance added a seat to a content shard, the new node died, and the control 
 
 ## Cause
 
-Only control's leader remembers that a shard has gained seats, in `Relocation.growing`.
+Only control's leader remembered that a shard had gained seats.
 
 ## Fix
 
-None was tried. It needs a field in control's records. No copy is freed meanwhile, and a drain never counts an empty seat.
+Control's records and checkpoints now list such shards in a last field, which earlier releases skip. It cannot be derived, since a repair also has a seat without a verified copy.
 
 ## Test
 
-`faults/rebalance_wait_ends_early_after_a_change_of_leader.py` is expected to fail.
+`SplitClusterTest.aRebalanceThatOnlyAddsSeatsOutlastsItsLeader`, and `faults/rebalance_wait_ends_early_after_a_change_of_leader.py`.

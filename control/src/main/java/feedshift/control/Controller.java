@@ -60,6 +60,7 @@ final class Controller {
   private StoreKeeper target;
   private @Nullable Source source;
   private ControlApi.Outcomes outcomes = ControlApi.Outcomes.NONE;
+  private ViewApi.@Nullable States viewsAbroad;
   private long lagMillis;
   private long lastCutAt;
 
@@ -127,6 +128,10 @@ final class Controller {
     watch.add(report);
     target.trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
+  }
+
+  void heardViewsAbroad(ViewApi.@Nullable States states) {
+    viewsAbroad = states;
   }
 
   void cutCommitted(long now) {
@@ -266,7 +271,8 @@ final class Controller {
             .mapToInt(Command::limitPercent)
             .reduce(0, (earlier, later) -> later > 0 ? later : earlier),
         null,
-        viewStates);
+        viewStates,
+        Objects.equals(viewsAbroad, ledger.viewsAbroad()) ? null : viewsAbroad);
   }
 
   /**

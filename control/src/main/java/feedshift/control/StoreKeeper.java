@@ -290,8 +290,8 @@ final class StoreKeeper {
             own.copies(dc, Role.ROW, kind));
     for (int i = 0; i < shards.size(); i++) {
       Shard shard = shards.get(i);
-      int number = kind == Sharding.Kind.CONTENT ? ledger.sharding().feedShards() + i : i;
-      shards.set(i, stamp(shard, relocation.aim(number, shard, targets.get(i)), version));
+
+      shards.set(i, stamp(shard, Relocation.aim(shard, targets.get(i)), version));
     }
   }
 
@@ -378,7 +378,8 @@ final class StoreKeeper {
         shard.check().wanted() ? 0 : shard.check().cut(),
         fleet.nodes(number, shard.late()),
         fleet.nodes(number, move.verifier().borrowers(number, shard)),
-        move.verifier().isWitnessed(number, shard));
+        move.verifier().isWitnessed(number, shard),
+        shard.wish().paused());
   }
 
   List<ShardStatus> statuses(Cut visible, boolean isOnProbation) {
@@ -417,7 +418,7 @@ final class StoreKeeper {
         fleet.nodes(number, shard.holders()),
         fleet.nodes(number, shard.readable() & fleet.live(number)),
         fleet.nodes(number, fleet.all(number) & Shard.ROWS),
-        relocation.isUnderWay(number, shard),
+        Relocation.isUnderWay(shard),
         shard.check().entries(),
         mismatch,
         detail,

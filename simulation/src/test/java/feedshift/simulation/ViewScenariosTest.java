@@ -170,17 +170,49 @@ class ViewScenariosTest {
         s -> {
           admire(s).buildAll();
 
-          s.clients.losing(
-              EAST,
-              () -> {},
-              () -> {
-                Arrays.stream(s.cluster.nodes(EAST)).forEach(node -> s.world.disk(node).wipe());
-                s.cluster.start(s.cluster.nodes(EAST));
-                s.cluster.refill(EAST);
-                s.clients.noteRefill(EAST);
-              });
+          loseAndRefillTheEast(s);
 
           assertThat(likers(s, EAST)).isEqualTo(FANS);
+        });
+  }
+
+  @Test
+  void aRefillKeepsTheSidesOwnViewAndWaitsForNoneThatWasNotBuilt() {
+    Scenario.play(
+        9,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          views.enable(EAST, LIKES);
+          views.await(EAST, LIKES, Views::serves);
+          s.world.setLoss((_, _, method) -> method.equals("graph_changes"));
+          views.enable(WEST, GRAPH);
+          s.runMillis(3000);
+          loseAndRefillTheEast(s);
+          assertThat(likers(s, EAST)).isEqualTo(FANS);
+          assertThat(views.status(EAST, GRAPH).toString()).contains("building");
+          s.world.setLoss((_, _, _) -> false);
+          views.await(EAST, GRAPH, Views::serves);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPauseHoldsABuildOnEitherStore(boolean isMoved) {
+    Scenario.play(
+        10,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          if (isMoved) {
+            s.operator.reach("start", "moved");
+          }
+          s.operator.command(EAST, "pause");
+          views.enable(EAST, LIKES);
+          s.runMillis(5000);
+          assertThat(views.status(EAST, LIKES).required("progress").asDouble()).isZero();
+          s.operator.command(EAST, "resume");
+          views.await(EAST, LIKES, Views::serves);
         });
   }
 
@@ -225,6 +257,35 @@ class ViewScenariosTest {
     operator.reach("start", "moved");
     operator.reach("finish", "finished");
     views.await(EAST, LIKES, Views::serves);
+  }
+
+  @Test
+  void aViewIsVerifiedWhileARollbackWaitsForMemory() {
+    Cluster cluster = withSmallListNodes(new SimWorld(11));
+    App app = new App(cluster);
+    Views views = new Views(cluster);
+    Operator operator = new Operator(cluster);
+    operator.reach("start", "moved");
+    operator.reach("finish", "finished");
+    for (int first = 0; first < 2100; first += 700) {
+      app.save(EAST, App.each(first, 700, id -> app.review(AUTHOR + id % 8, id, "x".repeat(4000))));
+    }
+    operator.command(EAST, "rollback");
+    operator.await(EAST, shards -> shards.toString().contains("memory is short"));
+    views.enable(EAST, GRAPH);
+    views.await(EAST, GRAPH, Views::serves);
+  }
+
+  private static void loseAndRefillTheEast(Scenario s) {
+    s.clients.losing(
+        EAST,
+        () -> {},
+        () -> {
+          Arrays.stream(s.cluster.nodes(EAST)).forEach(node -> s.world.disk(node).wipe());
+          s.cluster.start(s.cluster.nodes(EAST));
+          s.cluster.refill(EAST);
+          s.clients.noteRefill(EAST);
+        });
   }
 
   /** Each has room for 4.7 MiB. */

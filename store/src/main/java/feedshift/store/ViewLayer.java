@@ -97,7 +97,8 @@ final class ViewLayer {
         state.isDigestedAt(plan.passedCut()) ? plan.passedCut() : 0,
         plan.late(),
         serves() ? plan.borrowers() : NOBODY,
-        plan.isWitnessed());
+        plan.isWitnessed(),
+        plan.pausesViews());
   }
 
   /** The report on a shard's main copy, with the view's part if that counts. */

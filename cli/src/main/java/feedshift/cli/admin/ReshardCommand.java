@@ -9,6 +9,7 @@ import feedshift.cli.console.Deadline;
 import feedshift.cli.console.Failure;
 import feedshift.cli.local.LocalCluster;
 import feedshift.cli.sizing.Machine;
+import feedshift.core.api.DcState;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
@@ -77,18 +78,20 @@ public final class ReshardCommand implements Callable<Integer> {
               : "a local cluster starts its own nodes, so leave out --hosts");
     }
     List<Machine> machines = hosts == null ? List.of() : Machine.read(hosts);
-    Set<Integer> serving = storesAtRest(config);
+    List<Dc> dcs = unabandonedDcs(config);
+    Set<Integer> serving = storesAtRest(dcs);
     if (!isAddedAlready(config, machines, serving)) {
-      UnaryOperator<ClusterConfig> add = addition(machines);
-      config = target.edit(before -> RowStoreChanges.retireAllBut(add.apply(before), serving));
+      UnaryOperator<ClusterConfig> add = addition(dcs, machines);
+      config = target.edit(before -> RowStoreChanges.retireAllBut(add.apply(before), dcs, serving));
     }
     int rowStore = config.reshards().size();
     List<Node> nodes = RowStoreChanges.activeNodes(config, rowStore);
     System.out.printf(
         "Row store %d has %d shards, on %s.%n", rowStore, shards, String.join(", ", names(nodes)));
     if (hosts == null) {
-      new LocalCluster(LocalFolder.existing(target)).launch(nodes);
-      awaitOpening(config, nodes);
+      new LocalCluster(LocalFolder.existing(target))
+          .launch(nodes.stream().filter(node -> dcs.contains(node.dc())).toList());
+      awaitOpening(config, dcs, nodes);
     } else {
       Target.printHowToSpread(config);
       System.out.println(
@@ -98,9 +101,22 @@ public final class ReshardCommand implements Callable<Integer> {
     return 0;
   }
 
-  private UnaryOperator<ClusterConfig> addition(List<Machine> machines) throws IOException {
+  private static List<Dc> unabandonedDcs(ClusterConfig config) {
+    try (Probe probe = new Probe(config)) {
+      for (Dc dc : config.dcs()) {
+        DcState state = probe.state(dc);
+        if (state != null && state.isServing() && DcState.isAbandoned(state.peerLineage())) {
+          return List.of(dc);
+        }
+      }
+    }
+    return config.dcs();
+  }
+
+  private UnaryOperator<ClusterConfig> addition(List<Dc> dcs, List<Machine> machines)
+      throws IOException {
     if (hosts != null) {
-      return config -> RowStoreChanges.add(config, machines, shards, contentShards);
+      return config -> RowStoreChanges.add(config, dcs, machines, shards, contentShards);
     }
     LocalFolder folder = LocalFolder.existing(target);
     return config ->
@@ -123,10 +139,10 @@ public final class ReshardCommand implements Callable<Integer> {
   }
 
   /** The row stores that serve. It fails unless every data center can begin a move. */
-  private Set<Integer> storesAtRest(ClusterConfig config) throws InterruptedException {
+  private Set<Integer> storesAtRest(List<Dc> dcs) throws InterruptedException {
     Set<Integer> serving = new HashSet<>();
     try (Inventory inventory = new Inventory(target)) {
-      for (Dc dc : config.dcs()) {
+      for (Dc dc : dcs) {
         JsonNode status = inventory.requireStatus(dc);
         if (!areAll(status, "finished") && !(status.has("reshard") && areAll(status, "idle"))) {
           throw Failure.failed(
@@ -147,10 +163,11 @@ public final class ReshardCommand implements Callable<Integer> {
     return serving;
   }
 
-  private void awaitOpening(ClusterConfig config, List<Node> nodes) throws InterruptedException {
+  private void awaitOpening(ClusterConfig config, List<Dc> dcs, List<Node> nodes)
+      throws InterruptedException {
     Deadline deadline = Deadline.after(LOCAL_WAIT);
     try (Inventory inventory = new Inventory(target)) {
-      for (Dc dc : config.dcs()) {
+      for (Dc dc : dcs) {
         while (!isOpen(inventory, dc, config.reshards().size(), nodes)) {
           if (deadline.hasPassed()) {
             throw Failure.failed(

@@ -76,7 +76,8 @@ public final class NodeChanges {
   private static Sharding.@Nullable Kind holds(
       ClusterConfig config, Machine machine, List<Role> roles) {
     boolean isDivided =
-        RowStoreChanges.activeNodes(config, RowStoreChanges.newestInUse(config)).stream()
+        RowStoreChanges.activeNodes(config, RowStoreChanges.newestInUse(config, machine.dc()))
+            .stream()
             .filter(node -> node.dc() == machine.dc())
             .anyMatch(node -> node.holds() != null);
     return machine.holds() == null && isDivided && roles.contains(Role.ROW)

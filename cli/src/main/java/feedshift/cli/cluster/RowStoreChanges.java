@@ -24,6 +24,16 @@ public final class RowStoreChanges {
    */
   public static ClusterConfig add(
       ClusterConfig config, List<Machine> lines, int shards, @Nullable Integer contentShards) {
+    return add(config, config.dcs(), lines, shards, contentShards);
+  }
+
+  /** The same, where only some data centers must have machines. */
+  public static ClusterConfig add(
+      ClusterConfig config,
+      List<Dc> dcs,
+      List<Machine> lines,
+      int shards,
+      @Nullable Integer contentShards) {
     for (Machine line : lines) {
       if (!List.of(Role.ROW).containsAll(line.roles())) {
         throw Failure.usage("a row store takes only row nodes, unlike " + line.name());
@@ -31,7 +41,8 @@ public final class RowStoreChanges {
     }
     List<Machine> machines = lines.stream().map(line -> line.with(List.of(Role.ROW))).toList();
     for (Dc dc : config.dcs()) {
-      if (machines.stream().filter(machine -> machine.dc() == dc).count() < config.rowCopies()) {
+      long count = machines.stream().filter(machine -> machine.dc() == dc).count();
+      if (count < config.rowCopies() && (count > 0 || dcs.contains(dc))) {
         throw Failure.usage(
             "the hosts file needs at least %d machines in the %s"
                 .formatted(config.rowCopies(), dc));
@@ -56,8 +67,10 @@ public final class RowStoreChanges {
   public static ClusterConfig addLocal(
       ClusterConfig config, LocalFolder folder, int shards, int contentShards) {
     ClusterConfig grown = config;
-    for (Node node : activeNodes(config, newestInUse(config))) {
-      grown = LocalPlan.withAnother(grown, node.dc(), Role.ROW, folder);
+    for (Node node : rowNodes(config).toList()) {
+      if (config.rowStoreOf(node) == newestInUse(config, node.dc())) {
+        grown = LocalPlan.withAnother(grown, node.dc(), Role.ROW, folder);
+      }
     }
     return withStore(config, grown.nodes(), sharding(shards, contentShards));
   }
@@ -76,10 +89,15 @@ public final class RowStoreChanges {
     return before.withNodes(all).withReshards(stores);
   }
 
-  /** With the nodes drained that belong neither to one of these stores nor to the last. */
-  public static ClusterConfig retireAllBut(ClusterConfig config, Set<Integer> rowStores) {
+  /**
+   * With those nodes of some data centers drained that belong neither to one of these stores nor to
+   * the last.
+   */
+  public static ClusterConfig retireAllBut(
+      ClusterConfig config, List<Dc> dcs, Set<Integer> rowStores) {
     List<String> names =
         rowNodes(config)
+            .filter(node -> dcs.contains(node.dc()))
             .filter(node -> !rowStores.contains(config.rowStoreOf(node)))
             .filter(node -> config.rowStoreOf(node) < config.reshards().size())
             .map(Node::name)
@@ -87,9 +105,12 @@ public final class RowStoreChanges {
     return NodeChanges.setDrained(config, names, true);
   }
 
-  /** Makes a node that is being added one of the newest row store, if it is a row node. */
+  /**
+   * Makes a node that is being added one of its data center's newest row store, if it is a row
+   * node.
+   */
   static ClusterConfig join(ClusterConfig config, Node node) {
-    int rowStore = newestInUse(config);
+    int rowStore = newestInUse(config, node.dc());
     if (rowStore == 0 || !node.roles().contains(Role.ROW)) {
       return config;
     }
@@ -106,6 +127,15 @@ public final class RowStoreChanges {
   /** The last row store whose nodes are not all drained. */
   public static int newestInUse(ClusterConfig config) {
     return rowNodes(config).mapToInt(config::rowStoreOf).max().orElse(0);
+  }
+
+  /** The same for one data center, unless that is only joining. */
+  static int newestInUse(ClusterConfig config, Dc dc) {
+    return rowNodes(config)
+        .filter(node -> node.dc() == dc)
+        .mapToInt(config::rowStoreOf)
+        .max()
+        .orElse(newestInUse(config));
   }
 
   /** A row store's nodes, less the drained ones. */

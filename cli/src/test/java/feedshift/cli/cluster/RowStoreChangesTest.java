@@ -66,10 +66,29 @@ class RowStoreChangesTest {
   }
 
   @Test
+  void aRowNodeJoinsTheStoreThatItsOwnDataCenterUses() {
+    ClusterConfig givenUp =
+        NodeChanges.setDrained(second, List.of("b1", "b3", "b5", "b7", "b9", "b11"), true);
+    ClusterConfig grown = NodeChanges.add(givenUp, Machine.parse("more west 4"));
+    assertThat(grown.rowStoreOf(grown.nodes().getLast())).isZero();
+  }
+
+  @Test
+  void anAbandonedDataCenterNeedsNoMachinesAndKeepsItsStore() {
+    List<Dc> east = List.of(Dc.EAST);
+    List<Machine> machines = machines("c", 6).stream().filter(it -> it.dc() == Dc.EAST).toList();
+    ClusterConfig third =
+        RowStoreChanges.retireAllBut(
+            RowStoreChanges.add(second, east, machines, 3, 0), east, Set.of(0));
+    ClusterFile.check(third);
+    assertThat(new Layout(third).newestRowStoreInUse(Dc.WEST)).isOne();
+  }
+
+  @Test
   void aThirdStoreRetiresTheOneThatDoesNotServe() {
     ClusterConfig third =
         RowStoreChanges.retireAllBut(
-            RowStoreChanges.add(second, machines("c", 6), 3, 0), Set.of(1));
+            RowStoreChanges.add(second, machines("c", 6), 3, 0), second.dcs(), Set.of(1));
     ClusterFile.check(third);
     assertThat(third.drained())
         .containsExactlyInAnyOrderElementsOf(

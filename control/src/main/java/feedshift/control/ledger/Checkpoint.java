@@ -29,7 +29,9 @@ public record Checkpoint(
     @Nullable PeerEras peerEras,
     long soundCuts,
     @Nullable SecondMove secondMove,
-    @LeftOutIfNull @Nullable Views views) {
+    @LeftOutIfNull @Nullable Views views,
+    @LeftOutIfNull @Nullable List<Integer> growing,
+    @LeftOutIfNull ViewApi.@Nullable States viewsAbroad) {
 
   /** The optional views that are enabled, and the record that last changed one. */
   public record Views(long version, ViewApi.States states) {}
@@ -49,9 +51,10 @@ public record Checkpoint(
 
   /**
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
-   * 0.5.0 before the eras, 0.7.0 before the sound cuts, and 0.8.0 before the second move.
+   * 0.5.0 before the eras, 0.7.0 before the sound cuts, 0.8.0 before the second move, and 0.9.0
+   * before the growing shards.
    */
-  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(9);
+  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(11);
 
   public static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -68,6 +71,8 @@ public record Checkpoint(
         null,
         null,
         1,
+        null,
+        null,
         null,
         null);
   }
@@ -90,7 +95,12 @@ public record Checkpoint(
   }
 
   List<Shard> shards() {
-    return StoredShard.restore(storedShards, addenda);
+    return StoredShard.restore(storedShards, addenda, this::isGrowing);
+  }
+
+  /** Takes a shard's number as a {@link Decision.Change} has it. */
+  boolean isGrowing(int number) {
+    return growing != null && growing.contains(number);
   }
 
   public static SmallFile<Checkpoint> fileIn(Disk folder) {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class Ledger {
   private Probation probation;
   private int limitPercent;
   private Checkpoint.@Nullable Views views;
+  private ViewApi.@Nullable States viewsAbroad;
   private final HomeHistory history = new HomeHistory();
   private final Cut[] recent = new Cut[WINDOW];
   private long firstKnown;
@@ -58,7 +60,8 @@ public final class Ledger {
               this,
               stores.source(),
               stores.sourceSharding(),
-              StoredShard.restore(second.shards(), second.addenda()));
+              StoredShard.restore(
+                  second.shards(), second.addenda(), number -> from.isGrowing(~number)));
     }
     audit = new AuditTrail(from.audit());
     from.history().forEach(history::add);
@@ -79,6 +82,7 @@ public final class Ledger {
             .max()
             .orElse(0);
     views = from.views();
+    viewsAbroad = from.viewsAbroad();
     planVersion = Math.max(planVersion, views == null ? 0 : views.version());
   }
 
@@ -103,6 +107,9 @@ public final class Ledger {
     if (decision.views() != null) {
       views = new Checkpoint.Views(version, decision.views());
       planVersion = version;
+    }
+    if (decision.viewsAbroad() != null) {
+      viewsAbroad = decision.viewsAbroad();
     }
     audit.add(decision.commands());
     probation = Objects.requireNonNullElse(decision.probation(), probation);
@@ -213,7 +220,20 @@ public final class Ledger {
         peerEras,
         soundCuts,
         source == null ? null : secondMoveFrom(source),
-        views);
+        views,
+        growingShards(),
+        viewsAbroad);
+  }
+
+  /** Their numbers as a {@link Decision.Change} has them, or null if none is growing. */
+  private @Nullable List<Integer> growingShards() {
+    List<Shard> left = source == null ? List.of() : source.shards();
+    List<Integer> numbers =
+        IntStream.range(-left.size(), shards().size())
+            .filter(number -> (number < 0 ? left.get(~number) : shard(number)).isGrowing())
+            .boxed()
+            .toList();
+    return numbers.isEmpty() ? null : numbers;
   }
 
   private Checkpoint.SecondMove secondMoveFrom(StoreLedger left) {
@@ -293,6 +313,11 @@ public final class Ledger {
   /** Null while no optional view is enabled. */
   public ViewApi.@Nullable States views() {
     return views == null ? null : views.states();
+  }
+
+  /** The other data center's, which it gets back in a refill. */
+  public ViewApi.@Nullable States viewsAbroad() {
+    return viewsAbroad;
   }
 
   public AuditTrail audit() {

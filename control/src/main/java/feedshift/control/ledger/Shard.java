@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  * @param version the record that last changed it, which is also the first plan that shows this
  * @param held the copies that should exist, as recorded; see {@link #holders}
  * @param epochCut the first cut with this epoch
+ * @param isGrowing whether a rebalance has added seats that have yet to be filled
  */
 public record Shard(
     long version,
@@ -25,11 +26,13 @@ public record Shard(
     Check check,
     int epoch,
     long epochCut,
-    Seats seats) {
+    Seats seats,
+    boolean isGrowing) {
+
   public static final long ROWS = 0xffff_fffeL;
   public static final long LIST = ~ROWS;
   public static final Shard FIRST =
-      new Shard(0, Phase.IDLE, Wish.NONE, recorded(LIST), Check.NONE, 1, 0, Seats.NONE);
+      new Shard(0, Phase.IDLE, Wish.NONE, recorded(LIST), Check.NONE, 1, 0, Seats.NONE, false);
 
   /** See {@code Move} for the transitions. The log stores ordinals, so add only at the end. */
   public enum Phase {
@@ -245,11 +248,11 @@ public record Shard(
   }
 
   public Shard in(Phase next) {
-    return new Shard(version, next, wish, held, check, epoch, epochCut, seats);
+    return new Shard(version, next, wish, held, check, epoch, epochCut, seats, isGrowing);
   }
 
   public Shard with(Wish next) {
-    return new Shard(version, phase, next, held, check, epoch, epochCut, seats);
+    return new Shard(version, phase, next, held, check, epoch, epochCut, seats, isGrowing);
   }
 
   public Shard aimedAt(Goal goal) {
@@ -262,15 +265,16 @@ public record Shard(
   }
 
   public Shard with(Check next) {
-    return new Shard(version, phase, wish, held, next, epoch, epochCut, seats);
+    return new Shard(version, phase, wish, held, next, epoch, epochCut, seats, isGrowing);
   }
 
   public Shard heldBy(long copies) {
-    return new Shard(version, phase, wish, recorded(copies), check, epoch, epochCut, seats);
+    return new Shard(
+        version, phase, wish, recorded(copies), check, epoch, epochCut, seats, isGrowing);
   }
 
   public Shard with(Seats next) {
-    return new Shard(version, phase, wish, held, check, epoch, epochCut, next);
+    return new Shard(version, phase, wish, held, check, epoch, epochCut, next, isGrowing);
   }
 
   /**
@@ -285,12 +289,16 @@ public record Shard(
     return with(next).heldBy(holders).with(check.withVerified(verified).withDisputed(disputed));
   }
 
+  public Shard growing(boolean grows) {
+    return new Shard(version, phase, wish, held, check, epoch, epochCut, seats, grows);
+  }
+
   public Shard onOtherStoreFrom(long cut) {
     return inEpoch(epoch + 1, cut);
   }
 
   public Shard inEpoch(int next, long fromCut) {
-    return new Shard(version, phase, wish, held, check, next, fromCut, seats);
+    return new Shard(version, phase, wish, held, check, next, fromCut, seats, isGrowing);
   }
 
   /** A shard of a row store that has been left, and holds no data. */
@@ -307,6 +315,6 @@ public record Shard(
   }
 
   public Shard changedIn(long record) {
-    return new Shard(record, phase, wish, held, check, epoch, epochCut, seats);
+    return new Shard(record, phase, wish, held, check, epoch, epochCut, seats, isGrowing);
   }
 }

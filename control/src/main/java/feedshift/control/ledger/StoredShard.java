@@ -6,6 +6,7 @@ import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
 import feedshift.control.ledger.Shard.Wish;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -81,14 +82,15 @@ public record StoredShard(
     };
   }
 
-  static List<Shard> restore(List<StoredShard> stored, List<Addendum> addenda) {
+  static List<Shard> restore(
+      List<StoredShard> stored, List<Addendum> addenda, IntPredicate isGrowing) {
     return IntStream.range(0, stored.size())
-        .mapToObj(place -> stored.get(place).with(addenda, place))
+        .mapToObj(place -> stored.get(place).with(addenda, place, isGrowing.test(place)))
         .toList();
   }
 
   /** The shard, given the addenda of its record and its own place in that record. */
-  Shard with(List<Addendum> addenda, int place) {
+  Shard with(List<Addendum> addenda, int place, boolean isGrowing) {
     Addendum more = addenda.isEmpty() ? impliedAddendum() : addenda.get(place);
     Goal aim =
         switch (goal) {
@@ -105,7 +107,8 @@ public record StoredShard(
         new Check(wanted, cut, verified, entries, fault, more.disputed()),
         epoch,
         epochCut,
-        seats);
+        seats,
+        isGrowing);
   }
 
   /** An earlier release did not record which copies differed, so all of them must agree again. */

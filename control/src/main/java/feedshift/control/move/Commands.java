@@ -73,7 +73,9 @@ public final class Commands {
       case READY, FAILED -> shard.in(Phase.VERIFYING).with(shard.check().at(0));
       case MOVED, FINISHED, RETREATING -> shard.with(shard.check().at(0));
       case ROLLING_BACK ->
-          shard.wish().goal() == Goal.LIST ? shard : shard.with(shard.check().at(0));
+          shard.wish().goal() == Goal.LIST && !shard.isOnRowStore()
+              ? shard
+              : shard.with(shard.check().at(0));
       default -> shard;
     };
   }

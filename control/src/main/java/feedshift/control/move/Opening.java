@@ -57,7 +57,8 @@ public final class Opening {
         null,
         0,
         new RowStores(0, first.sharding(), target.rowStore(), target.sharding()),
-        views.isEmpty() ? null : new ViewApi.States(views));
+        views.isEmpty() ? null : new ViewApi.States(views),
+        null);
   }
 
   private static Shard finished(Layout store, Dc dc, int number) {

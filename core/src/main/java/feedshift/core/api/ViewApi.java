@@ -2,6 +2,7 @@ package feedshift.core.api;
 
 import feedshift.core.config.View;
 import feedshift.runtime.Method;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,19 @@ public final class ViewApi {
 
   /** The views that a data center has enabled, as control has recorded them. */
   public record States(List<State> enabled) {
-    /** The same views for a data center that has yet to build its first copy. */
-    public States fromTheStart() {
-      return new States(enabled.stream().map(state -> State.fromTheStart(state.view)).toList());
+    /**
+     * The views of a data center that is refilled: its earlier ones, and any others of the
+     * survivor. One that was not built yet may not fit, so nothing waits for it.
+     */
+    public static @Nullable States afterRefill(
+        @Nullable States earlier, @Nullable States survivors) {
+      List<State> enabled =
+          Arrays.stream(View.values())
+              .map(view -> of(view, of(view, earlier).phase == Phase.OFF ? survivors : earlier))
+              .filter(state -> state.phase != Phase.OFF)
+              .map(state -> state.phase.isPartOfCopies() ? State.fromTheStart(state.view) : state)
+              .toList();
+      return enabled.isEmpty() ? null : new States(enabled);
     }
 
     public static State of(View view, @Nullable States states) {

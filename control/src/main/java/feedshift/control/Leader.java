@@ -21,6 +21,7 @@ import feedshift.core.api.DcState;
 import feedshift.core.api.FlowApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.PlanApi;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.runtime.Host;
@@ -172,6 +173,10 @@ final class Leader {
 
   FlowApi.BulkPace paceBulk(FlowApi.BulkReport report) {
     return flow.paceBulk(report);
+  }
+
+  void heardViewsAbroad(ViewApi.@Nullable States views) {
+    controller.heardViewsAbroad(views);
   }
 
   void room(PeerApi.Room room) {

@@ -193,6 +193,27 @@ class SecondMoveTest {
   }
 
   @Test
+  void aTargetThatLosesItsDisksIsComparedWithTheSourceBeforeItServes() {
+    move();
+    EVEN.forEach(bench::restart);
+    EVEN.forEach(node -> bench.store(node).spoiledShard = 2);
+    bench.run(500);
+    EVEN.forEach(node -> bench.store(node).spoiledShard = -1);
+    bench.runUntil(() -> bench.shard(2).live().length > 0);
+    assertThat(Arrays.stream(bench.shard(2).live()))
+        .noneMatch(node -> bench.store(node).isWrong(2));
+  }
+
+  @Test
+  void aRebuiltShardDoesNotWaitForShardsThatAreDown() {
+    move();
+    bench.frozen.addAll(List.of(19, 20, 21));
+    EVEN.forEach(bench::restart);
+    bench.run(500);
+    bench.runUntil(() -> bench.shard(2).live().length == 3);
+  }
+
+  @Test
   void aMismatchOfTheSumsBarsEveryShardAtOnce() {
     move();
     EVEN.forEach(node -> bench.store(node).damage(2));

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -149,14 +150,22 @@ public final class Fleet {
 
   /**
    * Whether a shard's new copies are compared without a second move's source. That takes all shards
-   * at once, which must not prolong an outage, and which a pause prevents.
+   * at once, which a pause prevents, and an outage waits only for shards that can take part.
    */
   public boolean verifiesAlone(int number, Shard shard) {
     return isSecondMove()
         && shard.isOnRowStore()
         && shard.barred() != 0
         && !shard.isListDisputed()
-        && (awaitsPausedShards(number, shard) || isUnserved(number, shard));
+        && (awaitsPausedShards(number, shard)
+            || (isUnserved(number, shard) && !canCompareStores(number, shard)));
+  }
+
+  private boolean canCompareStores(int number, Shard shard) {
+    return !shard.wish().paused()
+        && !hasLostListCopies(number)
+        && IntStream.range(0, copies.length)
+            .allMatch(other -> Long.bitCount(Shard.ROWS & all(other) & ~stuck(other)) > 1);
   }
 
   /** A pause holds no shard in a rollback. */

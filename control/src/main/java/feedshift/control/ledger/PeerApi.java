@@ -51,6 +51,7 @@ public final class PeerApi {
    * @param views its optional views, if any is enabled
    * @param isUnchecked whether it waits for a witness or an operator to confirm its disks
    * @param stoppedMillis how long ago it saw its data center stop, or 0 if it has not seen that
+   * @param callersViews the caller's side's, as it has them on record
    */
   public record Introduction(
       Origin origin,
@@ -64,7 +65,38 @@ public final class PeerApi {
       int earlierRowStore,
       ViewApi.@Nullable States views,
       boolean isUnchecked,
-      long stoppedMillis) {}
+      long stoppedMillis,
+      ViewApi.@Nullable States callersViews) {
+    /** That of a side which knows none of the caller's views. */
+    public Introduction(
+        Origin origin,
+        boolean isConfirmed,
+        long[] positions,
+        int[] epochs,
+        @Nullable Eras eras,
+        boolean readsEras,
+        @Nullable Eras callersEras,
+        int rowStore,
+        int earlierRowStore,
+        ViewApi.@Nullable States views,
+        boolean isUnchecked,
+        long stoppedMillis) {
+      this(
+          origin,
+          isConfirmed,
+          positions,
+          epochs,
+          eras,
+          readsEras,
+          callersEras,
+          rowStore,
+          earlierRowStore,
+          views,
+          isUnchecked,
+          stoppedMillis,
+          null);
+    }
+  }
 
   /**
    * About how long a cut of the callee's takes to become readable at the caller's.

@@ -29,6 +29,8 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -195,6 +197,32 @@ final class Warden {
     record(own.pairedWith(DcState.abandoned(gone)));
   }
 
+  /** Ends a refill with an empty log, to which the old logs then give all their events. */
+  void refillAlone(DcApi.Past past) {
+    if (past.peerLineage() == 0 && others.length > 0) {
+      throw new Refused(
+          Refused.Reason.FAILED,
+          "this cluster file lacks the %s: run this again with the newest".formatted(dc.other()));
+    }
+    Origin own = ledger.origin();
+    if (own == null || isRecording || own.phase() != Phase.REFILLING || own.peer() != 0) {
+      return;
+    }
+    // No position is kept. Sessions count the refills, so the list must outgrow the lost one.
+    long[] none = new long[layout.partitions()];
+    List<Refill> refills =
+        new ArrayList<>(Collections.nCopies(past.refills(), new Refill(dc, none)));
+    if (others.length > 0) {
+      refills.add(new Refill(dc.other(), none));
+      own = own.pairedWith(DcState.abandoned(past.peerLineage()));
+    }
+    refills.add(new Refill(dc, none));
+    LOG.warn("On an operator's word, the {} goes on from its own old logs", dc);
+    isChecked = true;
+    Origin next = own.with(refills).in(Phase.SERVING);
+    record(next, refilling.emptyFirstCut(ledger, next));
+  }
+
   void leading(boolean leading) {
     leads = leading;
     leadsSince = now();
@@ -292,7 +320,9 @@ final class Warden {
   }
 
   boolean otherSideReadsEras() {
-    return others.length == 0 || (peer != null && peer.readsEras());
+    return others.length == 0
+        || DcState.isAbandoned(Objects.requireNonNull(ledger.origin()).peer())
+        || (peer != null && peer.readsEras());
   }
 
   private DcState.Point point() {
@@ -478,7 +508,10 @@ final class Warden {
 
   private String why(Origin origin) {
     String remedy =
-        "To fill it from the %s, run: feedshift refill --dc %s".formatted(dc.other(), dc);
+        others.length == 0 || (DcState.isAbandoned(origin.peer()) && !origin.isLeftBehind())
+            ? "To go on with what its logs hold, run: feedshift refill --dc %s%s"
+                .formatted(dc, others.length == 0 ? "" : " --alone")
+            : "To fill it from the %s, run: feedshift refill --dc %s".formatted(dc.other(), dc);
     Halt halt = origin.halt();
     if (halt != null) {
       return "the %s has stopped: %s. Bring back its newest disks, if they exist. %s"
@@ -491,7 +524,10 @@ final class Warden {
                   .formatted(dc.other(), dc, remedy)
               : "the %s has started as part of a new cluster, and waits for the %s to say that it is new too"
                   .formatted(dc, dc.other());
-      case REFILLING -> "the %s is being refilled from the %s".formatted(dc, dc.other());
+      case REFILLING ->
+          others.length == 0
+              ? "the %s waits for its refill to go on. %s".formatted(dc, remedy)
+              : "the %s is being refilled from the %s".formatted(dc, dc.other());
       case SERVING, STOPPED ->
           isChecked
               ? ""

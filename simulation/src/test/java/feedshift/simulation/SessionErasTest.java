@@ -58,6 +58,65 @@ class SessionErasTest {
   }
 
   @Test
+  void aSideThatLosesOnlyWhatItMirroredSpoilsNoSession() {
+    Disks old = copyAfterAWriteInTheEast();
+    String session = seeInTheWest(2);
+    old.putBack(cluster.nodes(WEST));
+    cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(2));
+    for (Dc dc : Dc.values()) {
+      read(dc.other(), read(dc, session));
+      read(dc.other(), write(dc, 3, session));
+    }
+  }
+
+  @Test
+  void butItHidesNoLossOfTheirHomeBeforeItHasThemAgain() {
+    Disks old = copyAfterAWriteInTheEast();
+    String session = seeInTheWest(2);
+    cluster.cutLink();
+    old.putBack(cluster.nodes(WEST));
+    cluster.vouch(WEST);
+    session = write(WEST, 3, session);
+    assertThat(app.once(WEST, readCall(session)).status()).isEqualTo(503);
+
+    old.putBack(cluster.nodes(EAST));
+    world.heal();
+    writeFarOn();
+    for (Dc dc : Dc.values()) {
+      assertToldOnce(dc, session);
+    }
+  }
+
+  @Test
+  void norThatTheyWereOfAFork() {
+    Disks old = copyAfterAWriteInTheEast();
+    cluster.cutLink();
+    world.runFor(Duration.ofSeconds(1));
+    write(EAST, 2, null);
+    write(EAST, 3, null);
+    Disks newest = Disks.of(cluster);
+    old.putBack(cluster.nodes(EAST));
+    world.heal();
+    String session = seeInTheWest(4);
+
+    newest.putBack(cluster.all());
+    writeFarOn();
+    for (Dc dc : Dc.values()) {
+      assertToldOnce(dc, session);
+    }
+  }
+
+  private Disks copyAfterAWriteInTheEast() {
+    seeInTheWest(1);
+    return Disks.of(cluster);
+  }
+
+  private String seeInTheWest(int id) {
+    return read(WEST, write(EAST, id, null));
+  }
+
+  @Test
   void aWriteInTheFirstMomentsKeepsTheLossInItsSession() {
     write(EAST, 1, null);
     world.runFor(Duration.ofSeconds(1));

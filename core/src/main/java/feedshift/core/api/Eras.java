@@ -99,9 +99,21 @@ public record Eras(List<Era> all) {
     if (position == 0 || era >= newest()) {
       return false;
     }
-    return lack(era)
-        || all.stream()
-            .filter(later -> later.id() > era && later.kept()[stream] != Era.UNKNOWN)
-            .anyMatch(later -> position > later.kept()[stream]);
+    return lack(era) || position > keptSince(era, stream);
+  }
+
+  /** The least that any later era is known to have kept of a stream. */
+  public long keptSince(long era, int stream) {
+    return all.stream()
+        .filter(later -> later.id() > era && later.kept()[stream] != Era.UNKNOWN)
+        .mapToLong(later -> later.kept()[stream])
+        .min()
+        .orElse(Era.ALL);
+  }
+
+  /** Whether a stream is known to have restarted with so many events, or more. */
+  public boolean haveRestartedFrom(int stream, long position) {
+    return all.stream()
+        .anyMatch(era -> era.kept()[stream] != Era.ALL && era.kept()[stream] >= position);
   }
 }

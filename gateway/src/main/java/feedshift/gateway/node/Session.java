@@ -249,12 +249,28 @@ public final class Session {
   private void dropIfErasLostAnything(GatewayNode node) {
     boolean isLost = !isEmpty() && stamps.any(node::isOfLostHistory);
     for (Dc home : HOMES) {
-      isLost |= stamps.showLoss(home, layout, partition -> position(partition, home), node::erasOf);
+      if (stamps.showLoss(home, layout, partition -> position(partition, home), node::erasOf)) {
+        // Asked first, so that the lists which are judged are at least as new as the cut.
+        long stamp = stampOfNow();
+        boolean isHeld =
+            holdsAll(node.safeCut(), home) && node.knowsWhatWasKept() && !node.awaitsPeersEra();
+        if (!isLostOnlyByMirror(node, home)) {
+          isLost = true;
+        } else if (isHeld) {
+          stamps.set(home, stamp);
+        }
+      }
     }
     if (isLost) {
       clear();
       loss = hasLoss() ? loss : Loss.FOREIGN;
     }
+  }
+
+  /** Such positions stay unchecked until this side shows them, and then get its stamp. */
+  private boolean isLostOnlyByMirror(GatewayNode node, Dc home) {
+    return stamps.showLossOfMirrorOnly(
+        home, layout, partition -> position(partition, home), node::erasOf);
   }
 
   private long position(int partition, Dc home) {
@@ -320,7 +336,9 @@ public final class Session {
         && (stamps.any(node::isUnheardOf)
             || (stamps.predate(node.dc(), node.era()) && !node.knowsWhatWasKept())
             || (stamps.predate(node.dc().other(), Long.MAX_VALUE) && node.awaitsPeersEra())
-            || isInDoubt(node));
+            || isInDoubt(node)
+            || isLostOnlyByMirror(node, Dc.EAST)
+            || isLostOnlyByMirror(node, Dc.WEST));
   }
 
   /** Whether the other side has stamped positions that this side may have lost in a restart. */
@@ -559,13 +577,16 @@ public final class Session {
 
   /** Whether the cut may lack something with that home, which the client has seen or written. */
   public boolean lacks(Cut cut, Dc home) {
+    return hasLoss() || !holdsAll(cut, home);
+  }
+
+  private boolean holdsAll(Cut cut, Dc home) {
     for (int partition = 0; partition < layout.partitions(); partition++) {
-      int stream = layout.stream(home, partition);
-      if (cut.positions()[stream] < required[stream]) {
-        return true;
+      if (cut.positions()[layout.stream(home, partition)] < position(partition, home)) {
+        return false;
       }
     }
-    return hasLoss() || (writer != NOBODY && !holdsWritten(cut, home));
+    return true;
   }
 
   private boolean holdsWritten(Cut cut, Dc home) {

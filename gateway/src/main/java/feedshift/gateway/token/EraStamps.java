@@ -91,6 +91,31 @@ public final class EraStamps {
                 p -> eras.haveLost(stamp / 2, layout.stream(home, p), positions.applyAsLong(p)));
   }
 
+  /**
+   * Whether only a mirror has lost any of those positions. Their home must not have restarted since
+   * the mirror's disks were copied, or else it may have other events there.
+   */
+  public boolean showLossOfMirrorOnly(
+      Dc home, Layout layout, IntToLongFunction positions, Function<Dc, @Nullable Eras> erasOf) {
+    if (!isBy(home.other(), home) || !showLoss(home, layout, positions, erasOf)) {
+      return false;
+    }
+    long era = of(home) / 2;
+    Eras mirrors = erasOf.apply(home.other());
+    Eras homes = erasOf.apply(home);
+    if (mirrors == null || homes == null || mirrors.lack(era)) {
+      return false;
+    }
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      int stream = layout.stream(home, partition);
+      long kept = mirrors.keptSince(era, stream);
+      if (positions.applyAsLong(partition) > kept && homes.haveRestartedFrom(stream, kept)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public void write(ByteWriter out) {
     out.putVarLong(byHome[0]).putSignedVarLong(byHome[1] - byHome[0]);
   }

@@ -1,4 +1,4 @@
-# A side that lost nothing gives its readers 409 (open)
+# A side that lost nothing gives its readers 409
 
 ## Found by
 
@@ -10,13 +10,23 @@ Apps wrote only in the east. The west's disks were put back, and it mirrored all
 
 ## Cause
 
-From reading the code: for a mirrored stream, an era keeps only what its old cut held. A session with the west's stamp beyond that counts as having lost events, though their home still has them.
+For a mirrored stream, an era keeps only what its old cut held. A session with the west's stamp beyond that counts as having lost events, though their home still has them.
 
 ## Fix
 
-None was built, since the one design that was worked out can miss a loss. The west's new era could keep the east's streams whole, if the east has begun no era since the copy.
-But the east's disks may go back too, before the west has mirrored those events again. Then no list would tell the session. A needless 409 costs only a resend.
+A first design was dropped, since it can miss a loss. The west's new era could keep the east's streams whole, if the east has begun no era since the copy.
+But the east's disks may go back too, before the west has mirrored those events again. Then no list would tell the session.
+
+So each era keeps what it did, and a gateway judges a session by both sides' lists. Positions that only the mirror has lost count as unchecked until the gateway's own cut holds them, and then get that side's stamp.
+
+That holds only if their home has not restarted as a whole since the copy. Otherwise the session may have seen a fork of the same length, and its token does not name the home's era.
+Such a session still gets one needless 409. To end that, tokens would need a new version, which gateways of 0.9.0 refuse during an upgrade.
+
+I first inferred "no restart since the copy" from the lengths that the home's eras had kept. That passed in simulation and failed the script, since lengths cannot tell an earlier restart of a quiet partition from a later restore.
+An era now names the other side's newest era that was on record, in one more number that older releases pass on unread.
+
+While the west cannot fetch those events again, the session now gets 503 there, as in any partition.
 
 ## Test
 
-`faults/quiet_side_put_back_gives_a_needless_409.py`, which fails.
+`SessionErasTest.aSideThatLosesOnlyWhatItMirroredSpoilsNoSession` and `faults/quiet_side_put_back_gives_a_needless_409.py`. The two tests after that one hold the cases in which a loss must still be told.

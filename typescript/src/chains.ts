@@ -5,6 +5,7 @@ import { LostChain } from "./lost-chain.js";
 import type { RefusedTokens } from "./refused-tokens.js";
 
 export const CHAINS_HEADER = "Feedshift-Chains";
+const SUCCEEDS_HEADER = "Feedshift-Succeeds";
 
 /** It bounds the memory, and the length of a token. */
 const MOST_LOST = 4;
@@ -35,7 +36,12 @@ export class Chains {
       );
     }
     const token = headers.get(SESSION_HEADER) ?? "";
+    const places = headers.get(SUCCEEDS_HEADER)?.split(",") ?? [];
+    const succeeded = [...this.open].filter((_, index) => places.includes(`${index}`));
     const continued = this.follow(fates?.split(",") ?? [], token);
+    for (const chain of succeeded) {
+      continued.succeed(chain, token);
+    }
     const tokens = new Map<string, string>();
     for (const actor of actors) {
       const given = this.joined(token, actors.size > 1, actor, continued);
@@ -46,6 +52,13 @@ export class Chains {
   }
 
   private follow(fates: string[], token: string): Chain {
+    const lossesNow = this.losses + fates.filter((fate) => fate === "lost").length;
+    if (lossesNow > this.losses) {
+      // Whoever has heard only of an earlier loss must hear of this one too.
+      for (const actor of [...this.open].flatMap((chain) => [...chain.earlier.keys()])) {
+        this.settle(actor, lossesNow);
+      }
+    }
     let continued: Chain | undefined;
     for (const [index, chain] of [...this.open].entries()) {
       if (fates[index] === "lost") {
@@ -68,9 +81,20 @@ export class Chains {
     return continued;
   }
 
+  private settle(actor: string, lossesNow: number): void {
+    for (const chain of this.lost) {
+      if (chain.settle(actor, this.refused, lossesNow)) {
+        for (const successor of this.open) {
+          successor.noteHeard(actor);
+        }
+      }
+    }
+  }
+
   private joined(token: string, isShared: boolean, actor: string, continued: Chain): Given {
+    this.settle(actor, this.losses);
     const owed = this.lost
-      .map((chain) => ({ chain, last: chain.tokenOf(actor, this.refused, this.losses) }))
+      .map((chain) => ({ chain, last: chain.tokenOf(actor) }))
       .filter(({ last }) => last !== undefined);
     const others = [...this.open].filter((chain) => chain !== continued);
     const earlier = [

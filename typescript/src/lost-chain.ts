@@ -27,6 +27,12 @@ export class LostChain {
   ) {
     this.head = chain.head;
     this.actors = new Map(chain.actors);
+    for (const actor of chain.earlier.keys()) {
+      const token = chain.tokenOf(actor);
+      if (token !== undefined && !this.actors.has(actor)) {
+        this.actors.set(actor, { token });
+      }
+    }
     this.ofForgotten = chain.ofForgotten;
   }
 
@@ -35,19 +41,21 @@ export class LostChain {
   }
 
   /** A token that includes the actor's writes, unless they made none or have heard. */
-  tokenOf(actor: string, refused: RefusedTokens, lossesNow: number): string | undefined {
+  tokenOf(actor: string): string | undefined {
     const debt = this.actors.get(actor) ?? this.strangers.get(actor);
-    if (!debt) {
-      return this.ofForgotten;
-    }
-    const { token, given } = debt;
+    return debt ? debt.token : this.ofForgotten;
+  }
+
+  /** Ends the actor's debt if a read has told them of this loss, and says whether it did. */
+  settle(actor: string, refused: RefusedTokens, lossesNow: number): boolean {
+    const given = (this.actors.get(actor) ?? this.strangers.get(actor))?.given;
     // A read with a shared token is known to be this actor's only if it had them as its viewer.
     const wasRefused = given && refused.has(given.token, given.isShared ? actor : undefined);
-    if (token === undefined || (wasRefused && this.isToldBy(given, lossesNow))) {
-      this.note(actor, {});
-      return undefined;
+    if (!wasRefused || !this.isToldBy(given, lossesNow)) {
+      return false;
     }
-    return token;
+    this.note(actor, {});
+    return true;
   }
 
   note(actor: string, debt: Debt): void {

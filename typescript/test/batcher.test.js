@@ -52,13 +52,21 @@ class Model {
   tokens = new Map();
   /** The actors who have lost a write, and have had no read refused since. */
   untold = new Set();
+  /** A side calls the other's chain lost only once it holds what is left, which is then safe. */
+  mirrored = [0, 0];
 
   write(side, actors) {
     const heads = this.chains.heads().split(",").filter(Boolean);
     const fates = heads
       .map((head) => this.writes[head])
       .map((last) => (last.isLost ? "lost" : last.side === side ? "continued" : "open"));
+    const lost = [...fates.keys()].filter((index) => fates[index] === "lost");
+    const succeeded = lost.filter((index) => this.writes[heads[index]].side === side);
+    if (succeeded.length < lost.length) {
+      this.mirrored[1 - side] = this.writes.length;
+    }
     const headers = new Headers({
+      "Feedshift-Succeeds": succeeded.join(","),
       "Feedshift-Session": this.writes.push({ side, actors }) - 1,
       "Feedshift-Chains": fates.join(","),
     });
@@ -67,10 +75,13 @@ class Model {
     }
   }
 
-  /** It loses no more of a chain that is lost already, since an actor hears of each chain once. */
-  lose(side, count) {
-    const latest = this.writes.filter((write) => write.side === side).slice(-count);
-    for (const write of latest.slice(latest.findLastIndex((it) => it.isLost) + 1)) {
+  /** Two losses with no write to that side between them are one for the batcher. */
+  lose(side, count, goesDeeper = false) {
+    const unsafe = this.writes.slice(goesDeeper ? this.mirrored[side] : 0);
+    const latest = unsafe.filter((write) => write.side === side).slice(-count);
+    const mayPass = goesDeeper && !latest.at(-1)?.isLost;
+    const first = mayPass ? 0 : latest.findLastIndex((it) => it.isLost) + 1;
+    for (const write of latest.slice(first).filter((it) => !it.isLost)) {
       write.isLost = true;
       for (const actor of write.actors) {
         this.untold.add(actor);
@@ -94,6 +105,14 @@ class Model {
 }
 
 test("no order of writes, losses and reads hides a loss or ties an actor to a side", () => {
+  tryRandomOrders(false);
+});
+
+test("nor does a second loss that goes deeper than the first", () => {
+  tryRandomOrders(true);
+});
+
+function tryRandomOrders(goesDeeper) {
   for (let seed = 1; seed <= 300; seed++) {
     let state = seed;
     const random = (bound) => {
@@ -104,7 +123,7 @@ test("no order of writes, losses and reads hides a loss or ties an actor to a si
     for (let step = 0; step < 200; step++) {
       const [action, side, actors] = [random(8), random(2), [`${random(30)}`, `${random(30)}`]];
       if (action === 0) {
-        model.lose(side, 1 + random(3));
+        model.lose(side, 1 + random(goesDeeper ? 30 : 3), goesDeeper);
       } else if (action < 4) {
         model.read(actors[0]);
       } else {
@@ -123,7 +142,7 @@ test("no order of writes, losses and reads hides a loss or ties an actor to a si
       }
     }
   }
-});
+}
 
 test("an actor whom the batcher has forgotten is told of a loss once", () => {
   const model = new Model();

@@ -2,6 +2,7 @@ package feedshift.client;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
  */
 final class Chains {
   static final String HEADER = "Feedshift-Chains";
+  static final String SUCCEEDS_HEADER = "Feedshift-Succeeds";
 
   /** It bounds the memory, and the length of a token. */
   static final int MOST_LOST = 4;
@@ -40,7 +42,15 @@ final class Chains {
    */
   Map<Long, String> saved(Answer answer, Collection<Long> actors) {
     String token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse("");
-    Chain continued = follow(fatesIn(answer), token);
+    List<Chain> sent = List.copyOf(open);
+    Chain continued = follow(sent, fatesIn(answer), token);
+    List<String> succeeded =
+        List.of(answer.headers().firstValue(SUCCEEDS_HEADER).orElse("").split(","));
+    for (int i = 0; i < sent.size(); i++) {
+      if (succeeded.contains(Integer.toString(i))) {
+        continued.succeed(sent.get(i), token);
+      }
+    }
     Map<Long, String> tokens = new HashMap<>();
     Set<Long> distinct = new LinkedHashSet<>(actors);
     for (long actor : distinct) {
@@ -67,9 +77,13 @@ final class Chains {
                 null));
   }
 
-  private Chain follow(String header, String token) {
-    List<Chain> sent = List.copyOf(open);
+  private Chain follow(List<Chain> sent, String header, String token) {
     String[] fates = header.split(",", -1);
+    int lossesNow = losses + Collections.frequency(List.of(fates), "lost");
+    if (lossesNow > losses) {
+      // Whoever has heard only of an earlier loss must hear of this one too.
+      sent.forEach(chain -> chain.earlierActors().forEach(actor -> settle(actor, lossesNow)));
+    }
     Chain continued = null;
     for (int i = 0; i < Math.min(sent.size(), fates.length); i++) {
       Chain chain = sent.get(i);
@@ -95,10 +109,19 @@ final class Chains {
     return continued;
   }
 
+  private void settle(long actor, int lossesNow) {
+    for (LostChain chain : lost) {
+      if (chain.settle(actor, refused, lossesNow)) {
+        open.forEach(successor -> successor.noteHeard(actor));
+      }
+    }
+  }
+
   private Given joined(String token, boolean isShared, long actor, Chain continued) {
+    settle(actor, losses);
     Map<LostChain, String> owed = new LinkedHashMap<>();
     for (LostChain chain : lost) {
-      String last = chain.tokenOf(actor, refused, losses);
+      String last = chain.tokenOf(actor);
       if (last != null) {
         owed.put(chain, last);
       }

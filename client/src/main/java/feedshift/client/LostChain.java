@@ -41,20 +41,21 @@ final class LostChain {
   }
 
   /** A token that includes the actor's writes, or null if they made none or have heard. */
-  @Nullable String tokenOf(long actor, RefusedTokens refused, int lossesNow) {
+  @Nullable String tokenOf(long actor) {
     Debt debt = actors.getOrDefault(actor, strangers.get(actor));
-    if (debt == null) {
-      return ofForgotten;
-    }
-    Given given = debt.given();
-    if (debt.token() == null
-        || (given != null
-            && given.tellsOf(loss, lossesNow)
-            && given.wasRefusedTo(actor, refused))) {
+    return debt == null ? ofForgotten : debt.token();
+  }
+
+  /** Ends the actor's debt if a read has told them of this loss, and says whether it did. */
+  boolean settle(long actor, RefusedTokens refused, int lossesNow) {
+    Debt debt = actors.getOrDefault(actor, strangers.get(actor));
+    Given given = debt == null ? null : debt.given();
+    boolean hasHeard =
+        given != null && given.tellsOf(loss, lossesNow) && given.wasRefusedTo(actor, refused);
+    if (hasHeard) {
       note(actor, HEARD);
-      return null;
     }
-    return debt.token();
+    return hasHeard;
   }
 
   /** Notes that the actor was given a token which includes this one from {@link #tokenOf}. */

@@ -15,18 +15,24 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batcher's chains, against a model of two data centers that lose their latest writes. */
 class LostWritesTest {
-  @Test
-  void noOrderOfWritesLossesAndReadsHidesALoss() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noOrderOfWritesLossesAndReadsHidesALoss(boolean goesDeeper) {
     for (int seed = 0; seed < 500; seed++) {
       Random random = new Random(seed);
       Model model = new Model();
       for (int step = 0; step < 200; step++) {
         long actor = random.nextInt(30);
         switch (random.nextInt(8)) {
-          case 0 -> model.lose(random.nextInt(2), 1 + random.nextInt(3));
+          case 0 -> {
+            int side = random.nextInt(2);
+            model.lose(side, 1 + random.nextInt(goesDeeper ? 30 : 3), goesDeeper);
+          }
           case 1, 2, 3 -> model.read(actor);
           default -> {
             List<Long> actors = random.longs(1 + random.nextInt(3), 0, 30).boxed().toList();
@@ -97,16 +103,31 @@ class LostWritesTest {
     private final Set<Integer> lost = new HashSet<>();
     private final Map<Long, String> cookies = new HashMap<>();
 
+    /** A side calls the other's chain lost only once it holds what is left, which is then safe. */
+    private final int[] mirrored = new int[2];
+
     void write(int side, List<Long> actors) {
       Set<Integer> includes = new HashSet<>(Set.of(writes.size()));
-      String fates =
+      List<Write> heads =
           Stream.of(chains.heads().split(","))
               .filter(head -> !head.isEmpty())
-              .map(head -> fate(writes.get(Integer.parseInt(head)), side, includes))
+              .map(head -> writes.get(Integer.parseInt(head)))
+              .toList();
+      String succeeded =
+          IntStream.range(0, heads.size())
+              .filter(i -> heads.get(i).side() == side && hasLoss(heads.get(i)))
+              .mapToObj(Integer::toString)
               .collect(Collectors.joining(","));
+      String fates =
+          heads.stream().map(head -> fate(head, side, includes)).collect(Collectors.joining(","));
       Map<String, List<String>> headers =
           Map.of(
-              Transport.SESSION_HEADER, List.of("" + writes.size()), Chains.HEADER, List.of(fates));
+              Transport.SESSION_HEADER,
+              List.of("" + writes.size()),
+              Chains.HEADER,
+              List.of(fates),
+              Chains.SUCCEEDS_HEADER,
+              List.of(succeeded));
       writes.add(new Write(side, actors, includes));
       Answer answer = new Answer(200, HttpHeaders.of(headers, (a, b) -> true), new byte[0]);
       cookies.putAll(chains.saved(answer, actors));
@@ -114,6 +135,9 @@ class LostWritesTest {
 
     private String fate(Write head, int side, Set<Integer> includes) {
       if (hasLoss(head)) {
+        if (head.side() != side) {
+          mirrored[head.side()] = writes.size();
+        }
         return "lost";
       }
       if (head.side() != side) {
@@ -125,10 +149,20 @@ class LostWritesTest {
 
     /** Loses some of the side's latest requests, but none of a chain that is lost already. */
     void lose(int side, int count) {
-      IntStream.iterate(writes.size() - 1, i -> i >= 0, i -> i - 1)
-          .filter(i -> writes.get(i).side() == side)
-          .limit(count)
-          .takeWhile(i -> !lost.contains(i))
+      lose(side, count, false);
+    }
+
+    /** Two losses with no write to that side between them are one for the batcher. */
+    void lose(int side, int count, boolean goesDeeper) {
+      int[] latest =
+          IntStream.iterate(writes.size() - 1, i -> i >= 0, i -> i - 1)
+              .filter(i -> writes.get(i).side() == side)
+              .limit(count)
+              .toArray();
+      boolean mayPass = goesDeeper && latest.length > 0 && !lost.contains(latest[0]);
+      IntStream.of(latest)
+          .takeWhile(i -> !lost.contains(i) || (mayPass && i >= mirrored[side]))
+          .filter(i -> !lost.contains(i))
           .forEach(i -> {
             lost.add(i);
             untold.addAll(writes.get(i).actors());

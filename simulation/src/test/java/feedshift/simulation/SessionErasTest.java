@@ -59,6 +59,10 @@ class SessionErasTest {
 
   @Test
   void aSideThatLosesOnlyWhatItMirroredSpoilsNoSession() {
+    seeInTheWest(1);
+    restart(cluster.nodes(EAST));
+    cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(2));
     Disks old = copyAfterAWriteInTheEast();
     String session = seeInTheWest(2);
     old.putBack(cluster.nodes(WEST));

@@ -20,7 +20,8 @@ public record Eras(List<Era> all) {
    * The time from one restart to the next.
    *
    * @param id the Unix milliseconds of its start, or more if that would not have risen
-   * @param kept for each stream, how many events it took over
+   * @param kept for each stream, how many events it took over. After a restart of control, one more
+   *     number may follow: the other data center's newest era that was on record
    */
   public record Era(long id, long[] kept) {
     /** For a partition that has yet to report. It saves nothing meanwhile. */
@@ -82,6 +83,28 @@ public record Eras(List<Era> all) {
     return era != 0 && all.stream().noneMatch(each -> each.id() == era);
   }
 
+  /**
+   * Whether a mirrored position that {@link #haveLost} reports still has its event. It has if its
+   * home has not restarted since the disks that lack it were copied.
+   */
+  public boolean isKeptAtHome(long era, int stream, long position, Eras home, int streams) {
+    return !lack(era)
+        && all.stream()
+            .filter(later -> later.id() > era && later.kept()[stream] != Era.UNKNOWN)
+            .map(Era::kept)
+            .filter(kept -> position > kept[stream])
+            .allMatch(kept -> kept.length > streams && home.hasGoneOnSince(kept[streams], stream));
+  }
+
+  /** An era that has yet to say what it kept does not count, so the caller must wait for it. */
+  private boolean hasGoneOnSince(long era, int stream) {
+    return !lack(era)
+        && all.stream()
+            .filter(later -> later.id() > era)
+            .allMatch(
+                later -> later.kept()[stream] == Era.ALL || later.kept()[stream] == Era.UNKNOWN);
+  }
+
   /** The era in which a stream grew to a length, or 0 if that is not known. */
   public long thatReached(int stream, long position) {
     return all.reversed().stream()
@@ -99,21 +122,9 @@ public record Eras(List<Era> all) {
     if (position == 0 || era >= newest()) {
       return false;
     }
-    return lack(era) || position > keptSince(era, stream);
-  }
-
-  /** The least that any later era is known to have kept of a stream. */
-  public long keptSince(long era, int stream) {
-    return all.stream()
-        .filter(later -> later.id() > era && later.kept()[stream] != Era.UNKNOWN)
-        .mapToLong(later -> later.kept()[stream])
-        .min()
-        .orElse(Era.ALL);
-  }
-
-  /** Whether a stream is known to have restarted with so many events, or more. */
-  public boolean haveRestartedFrom(int stream, long position) {
-    return all.stream()
-        .anyMatch(era -> era.kept()[stream] != Era.ALL && era.kept()[stream] >= position);
+    return lack(era)
+        || all.stream()
+            .filter(later -> later.id() > era && later.kept()[stream] != Era.UNKNOWN)
+            .anyMatch(later -> position > later.kept()[stream]);
   }
 }

@@ -91,10 +91,7 @@ public final class EraStamps {
                 p -> eras.haveLost(stamp / 2, layout.stream(home, p), positions.applyAsLong(p)));
   }
 
-  /**
-   * Whether only a mirror has lost any of those positions. Their home must not have restarted since
-   * the mirror's disks were copied, or else it may have other events there.
-   */
+  /** Whether only a mirror has lost any of those positions. */
   public boolean showLossOfMirrorOnly(
       Dc home, Layout layout, IntToLongFunction positions, Function<Dc, @Nullable Eras> erasOf) {
     if (!isBy(home.other(), home) || !showLoss(home, layout, positions, erasOf)) {
@@ -103,13 +100,13 @@ public final class EraStamps {
     long era = of(home) / 2;
     Eras mirrors = erasOf.apply(home.other());
     Eras homes = erasOf.apply(home);
-    if (mirrors == null || homes == null || mirrors.lack(era)) {
+    if (mirrors == null || homes == null) {
       return false;
     }
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int stream = layout.stream(home, partition);
-      long kept = mirrors.keptSince(era, stream);
-      if (positions.applyAsLong(partition) > kept && homes.haveRestartedFrom(stream, kept)) {
+      long position = positions.applyAsLong(partition);
+      if (!mirrors.isKeptAtHome(era, stream, position, homes, layout.streams())) {
         return false;
       }
     }

@@ -81,6 +81,7 @@ class JoinedSessionsTest {
     api.headers.put("feedshift-chains", lost + ",garbage");
     Reply saved = api.write(checkin(2, 2));
     assertThat(saved.headers()).containsEntry(Chains.HEADER, "lost,lost");
+    assertThat(saved.headers()).containsEntry(Chains.SUCCEEDS_HEADER, "0");
     api.cluster.show();
     api.keepSessionOf(saved);
     assertThat(api.get("/v1/users/2/posts").ids()).containsExactly("2");

@@ -22,6 +22,7 @@ import feedshift.core.api.DcState;
 import feedshift.core.api.DcState.Phase;
 import feedshift.core.api.DcState.Refill;
 import feedshift.core.api.Eras;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.runtime.Host;
@@ -371,7 +372,20 @@ final class Warden {
         ledger.earlierRowStore(),
         ledger.views(),
         !isChecked,
-        origin.halt() == null || unstoppedAt == null ? 0 : Math.max(1, now() - unstoppedAt));
+        origin.halt() == null || unstoppedAt == null ? 0 : Math.max(1, now() - unstoppedAt),
+        ledger.viewsAbroad());
+  }
+
+  /** The optional views that the other data center last said it has, if it serves. */
+  ViewApi.@Nullable States viewsAbroad() {
+    Origin own = ledger.origin();
+    return own != null
+            && peer != null
+            && Pairing.arePaired(own, peer.origin())
+            && peer.origin().isServing()
+            && !peer.isUnchecked()
+        ? peer.views()
+        : null;
   }
 
   void heard(LogState state) {

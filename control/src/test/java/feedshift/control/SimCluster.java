@@ -129,6 +129,10 @@ final class SimCluster {
     List<ShardStatus> shards = List.of();
     boolean writing = true;
     boolean linked = true;
+
+    /** A partition that saves events but does not reach control, or -1. */
+    int unreported = -1;
+
     private final long[] mirrored = new long[Layouts.PARTITIONS];
     private final Dc dc;
     private final int gateway;
@@ -193,7 +197,9 @@ final class SimCluster {
           dc == Dc.EAST
               ? new LogApi.Place(saved[partition], mirrored[partition])
               : new LogApi.Place(mirrored[partition], saved[partition]);
-      askLeader(ControlApi.LOG_REPORT, new LogReport(partition, place), _ -> {});
+      if (partition != unreported) {
+        askLeader(ControlApi.LOG_REPORT, new LogReport(partition, place), _ -> {});
+      }
     }
 
     private void readStatus() {

@@ -14,6 +14,14 @@ class ReadyForWritesTest {
   private final SimulatedGateway sim = new SimulatedGateway(1);
 
   @Test
+  void aShardWithoutALiveCopyKeepsNoWritesAway() {
+    sim.cluster.hasLiveCopies = false;
+    sim.world.runFor(Duration.ofSeconds(10));
+    assertThat(sim.get("/readyz/reads").text()).contains("no live copy");
+    assertThat(sim.get("/readyz/writes").status()).isEqualTo(200);
+  }
+
+  @Test
   void aGatewayThatCannotReadAsksForWritesWhileTheLogTakesThem() {
     sim.world.setLoss((_, _, method) -> !method.equals(LogApi.APPEND.name()));
     sim.world.runFor(Duration.ofSeconds(10));

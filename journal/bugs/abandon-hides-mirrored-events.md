@@ -14,8 +14,9 @@ The west lost control, saved more events, died and was abandoned. The east had m
 
 ## Fix
 
-Control first shows all that it has mirrored, and records the abandonment only once the visible cut holds that. In the other order, an export just after the command would still have been short.
-It waits until the mirror has been still for two seconds, so `abandon` refuses while the other side keeps taking writes. While the peer is abandoned, every cut takes all that is mirrored, which also mends a cluster that release 0.9.0 left so.
+Control records the abandonment, and tells its nodes of it only once the visible cut holds all that was mirrored. Otherwise an export just after the command would still be short.
+A leader that takes over in between tells them at once, and its cut follows a moment later. `abandon` refuses while the other side's events still arrive.
+While the peer is abandoned, every cut takes all that is mirrored, which also mends a cluster that release 0.9.0 left so.
 
 Nobody knows in which order the lost side showed those events, so one cut takes them all. That has two costs. If they are seconds of work for the stores, reads get 503 for that long.
 And if one partition's mirror was further than another's, an event may be shown although an earlier one never arrived.

@@ -164,11 +164,13 @@ final class Leader {
     return new LogOrders(LogApi.Place.of(held().positions(), report.partition()));
   }
 
-  /** Has the cuts take all that has been mirrored, and refuses until the visible one holds it. */
-  void requireAllMirroredShown() {
-    if (!controller.planner().admitRestOfMirror(held())) {
-      throw new Refused(Refused.Reason.NOT_READY, "not all mirrored events are shown yet");
-    }
+  long mirrorStillMillis() {
+    return controller.planner().mirrorStillMillis();
+  }
+
+  boolean showsRestOfMirror() {
+    Cut visible = publisher.held();
+    return visible != null && controller.planner().isRestOfMirrorIn(visible);
   }
 
   FlowApi.BulkPace paceBulk(FlowApi.BulkReport report) {

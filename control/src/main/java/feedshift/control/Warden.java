@@ -86,6 +86,9 @@ final class Warden {
   /** When this replica was last current and had an origin that serves, or null. */
   private @Nullable Long unstoppedAt;
 
+  /** On the leader, the origin before an abandonment that is yet to be announced. */
+  private @Nullable Origin beforeAbandonment;
+
   private Refilling refilling;
   private Rewind rewind;
 
@@ -180,22 +183,36 @@ final class Warden {
     onChange.run();
   }
 
-  /** It may not while the other data center is heard to serve, or this one does not. */
-  boolean mayAbandonPeer() {
+  /**
+   * It does nothing while the other data center is heard to serve or to save events, or this one
+   * does not serve. It refuses from the record of the abandonment until its announcement.
+   */
+  void abandonPeer(long mirrorStillMillis) {
     Origin own = ledger.origin();
-    return own != null
+    if (own != null
         && mayMakeCuts()
         && others.length > 0
         && !DcState.isAbandoned(own.peer())
-        && now() - peerServedAt > SILENCE_TO_ABANDON_MILLIS;
+        && Math.min(now() - peerServedAt, mirrorStillMillis) > SILENCE_TO_ABANDON_MILLIS) {
+      // A side that has never joined gets a lineage for this.
+      long gone = own.peer() == 0 ? DcState.drawLineage(loop.random()) : own.peer();
+      LOG.warn("An operator has abandoned the {}", dc.other());
+      beforeAbandonment = own;
+      record(own.pairedWith(DcState.abandoned(gone)));
+    }
+    if (beforeAbandonment != null) {
+      throw new Refused(Refused.Reason.NOT_READY, "not all mirrored events are shown yet");
+    }
   }
 
-  /** Call only if {@link #mayAbandonPeer}. A side that has never joined gets a lineage for this. */
-  void abandonPeer() {
-    Origin own = Objects.requireNonNull(ledger.origin());
-    long gone = own.peer() == 0 ? DcState.drawLineage(loop.random()) : own.peer();
-    LOG.warn("An operator has abandoned the {}", dc.other());
-    record(own.pairedWith(DcState.abandoned(gone)));
+  /** Call once all mirrored events are visible, since gateways then take the cut to be complete. */
+  void announceAbandonment() {
+    beforeAbandonment = null;
+  }
+
+  /** The origin as this side's nodes are told it. */
+  private @Nullable Origin announced() {
+    return beforeAbandonment == null ? ledger.origin() : beforeAbandonment;
   }
 
   /** Ends a refill with an empty log, to which the old logs then give all their events. */
@@ -226,6 +243,7 @@ final class Warden {
 
   void leading(boolean leading) {
     leads = leading;
+    beforeAbandonment = null;
     leadsSince = now();
     isRecording = false;
     refilling = new Refilling(layout, dc);
@@ -246,6 +264,10 @@ final class Warden {
 
   /** The ledger has taken a new origin. */
   void committed() {
+    if (beforeAbandonment != null
+        && Objects.requireNonNull(ledger.origin()).version() > beforeAbandonment.version() + 1) {
+      beforeAbandonment = null;
+    }
     if (wasForked && !isForked(ledger.origin())) {
       rewound(log.committedIndex() + 1);
     }
@@ -300,7 +322,7 @@ final class Warden {
 
   /** Call on the leader. */
   DcState state() {
-    Origin origin = ledger.origin();
+    Origin origin = announced();
     if (origin == null || isRecording || (origin.isServing() && !isChecked && !isWaiting())) {
       throw new Refused(Refused.Reason.NOT_READY, "control is checking its data");
     }
@@ -390,7 +412,10 @@ final class Warden {
 
   void heard(LogState state) {
     Origin origin = ledger.origin();
-    if (!leads || isRecording || origin == null || state.peerLineage() != origin.peer()) {
+    if (!leads
+        || isRecording
+        || origin == null
+        || state.peerLineage() != Objects.requireNonNull(announced()).peer()) {
       return;
     }
     rewind.heard(state);

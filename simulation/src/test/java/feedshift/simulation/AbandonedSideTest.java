@@ -8,6 +8,7 @@ import feedshift.core.api.DcApi;
 import feedshift.core.api.DcState;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.runtime.Method;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -165,6 +166,24 @@ class AbandonedSideTest {
     cluster.world.runFor(Duration.ofSeconds(8));
     assertThat(app.once(Dc.EAST, read(null)).text()).contains(reason);
     assertThat(app.once(Dc.WEST, read(null)).text()).contains("has stopped");
+  }
+
+  @Test
+  void aCommandThatIsNotCarriedOutLeavesTheOtherSideSound() {
+    Cluster cluster = start(9);
+    App app = new App(cluster);
+    cluster.kill(cluster.nodes(Dc.WEST, Role.CONTROL));
+    cluster.world.runFor(Duration.ofSeconds(12));
+    write(app, Dc.WEST, 1);
+    cluster.world.runFor(Duration.ofSeconds(3));
+    for (int node : cluster.nodes(Dc.EAST, Role.CONTROL)) {
+      cluster.clients.send(node, DcApi.ABANDON_PEER, Method.NONE);
+    }
+
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.start(cluster.nodes(Dc.WEST));
+    cluster.world.runFor(Duration.ofSeconds(8));
+    assertThat(app.once(Dc.WEST, read(null)).json().path("entries")).hasSize(1);
   }
 
   @Test

@@ -75,11 +75,11 @@ public final class AbandonCommand implements Callable<Integer> {
     }
     if (!isHeard) {
       return Failure.failed(
-          "the %1$s has yet to show all events that it has from the %2$s. If the %2$s still takes writes, stop its nodes. Check that the nodes of the %1$s are ready and run this release, and run this again"
+          "the %1$s goes on alone once it shows all events that it has from the %2$s. Check that the nodes of the %1$s are ready and run this release, and run this again"
               .formatted(gone.other(), gone));
     }
     return Failure.failed(
-        "the %s still serves or has begun a refill, so it is left alone. Stop its nodes first. The %s must also run this release"
+        "the %s still serves, takes writes or has begun a refill, so it is left alone. Stop its nodes first. The %s must also run this release"
             .formatted(gone, gone.other()));
   }
 }

@@ -2,7 +2,7 @@
 
 Usage: move.py begin | relay | copy | end
 
-Change KINDS, post_fields and event to fit your keys, which here are:
+Change KINDS, OTHER_KEYS, post_fields and event to fit your keys, which here are:
   following:USER    a set of users
   likes:AUTHOR:ID   a set of users
   post:AUTHOR:ID    a hash of type, time, restaurant, and perhaps rating, text and url
@@ -13,6 +13,7 @@ import http.client
 import itertools
 import json
 import os
+import re
 import sys
 import time
 import urllib.error
@@ -23,7 +24,11 @@ import redis
 
 Event = dict[str, object]
 
-KINDS = ("following", "likes", "post")
+KINDS = {"following": r"following:\d+", "likes": r"likes:\d+:\d+", "post": r"post:\d+:\d+"}
+
+# The keys that begin like those but hold no rows, such as r"following:\d+:requests".
+OTHER_KEYS: list[str] = []
+
 STAGE, CHANGED, OUTBOX = "feedshift:stage", "feedshift:changed", "feedshift:outbox"
 
 # A set's member has no time. It gets the earliest that Feedshift takes, so that any real change is later.
@@ -41,7 +46,8 @@ class NoRedirects(urllib.request.HTTPRedirectHandler):
         return None
 
 
-db = redis.Redis.from_url(os.environ["REDIS_URL"], decode_responses=True)
+# Without a timeout, a read from a machine that has lost power would never end.
+db = redis.Redis.from_url(os.environ["REDIS_URL"], decode_responses=True, socket_timeout=10)
 web = urllib.request.build_opener(NoRedirects)
 
 
@@ -87,8 +93,12 @@ def recorded(entry_id: str, entry: dict[str, str]) -> Iterator[Event]:
 
 def rows() -> Iterator[tuple[str, str, dict[str, str]]]:
     process = db.info("server")["run_id"]
-    for kind in KINDS:
+    for kind, shape in KINDS.items():
         for key in scan(process, "SCAN", match=kind + ":*"):
+            if any(re.fullmatch(other, key) for other in OTHER_KEYS):
+                continue
+            if not re.fullmatch(shape, key):
+                sys.exit(f"the key {key!r} has an unknown shape: fit KINDS to it if it holds rows, or else OTHER_KEYS")
             if kind == "post":
                 yield key, "", db.hgetall(key)
             else:

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -189,6 +190,26 @@ class RedisMoveIT {
       assertThat(redis.xlen("feedshift:outbox")).isEqualTo(changes);
     } finally {
       proxy.stop(0);
+    }
+  }
+
+  @Test
+  void aCopyNamesAKeyOfAnUnknownShape() {
+    try (Jedis redis = app.connect()) {
+      redis.sadd("following:1:requests", "3");
+    }
+    Shell.run(command(Step.BEGIN)).succeeded();
+    Shell.run(command(Step.COPY)).failed(1, "following:1:requests");
+  }
+
+  @Test
+  void theRelayEndsIfRedisFallsSilent() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      ProcessBuilder relay = command(Step.RELAY);
+      relay.environment().put("REDIS_URL", "redis://127.0.0.1:" + silent.getLocalPort());
+      started.add(relay.start());
+      assertThat(started.getLast().waitFor(60, TimeUnit.SECONDS)).isTrue();
+      assertThat(started.getLast().errorReader().readAllAsString()).contains("Timeout");
     }
   }
 

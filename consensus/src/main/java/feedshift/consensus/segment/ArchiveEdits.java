@@ -87,10 +87,11 @@ public final class ArchiveEdits {
     String node = previous == null ? "" : Archive.nodeOf(previous.name());
     Step step = editNextOf(node, previous, own, foreign, spareBytes);
     for (String other : others.tailSet(node, false)) {
-      if (step.object() != null || !step.leftover().isEmpty()) {
+      if (step.object() != null) {
         break;
       }
-      step = editNextOf(other, null, own, foreign, spareBytes);
+      Step next = editNextOf(other, null, own, foreign, spareBytes);
+      step = step.leftover().isEmpty() ? next : new Step(next.object(), step.leftover());
     }
     return step;
   }
@@ -124,7 +125,9 @@ public final class ArchiveEdits {
       folder.delete(OldSegments.DRAFT);
       return new Step(
           null,
-          archive.hasOldVersions(path) ? "the old versions that the archive's bucket keeps" : "");
+          archive.hasOldVersions(path)
+              ? "the old versions that the archive's bucket keeps, or hides from a key without ListBucketVersions"
+              : "");
     }
 
     boolean isOwn = expected != null && !isBefore(object, expected.records());

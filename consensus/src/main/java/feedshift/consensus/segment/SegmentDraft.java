@@ -120,10 +120,7 @@ final class SegmentDraft implements AutoCloseable {
   /** Writes windows out until one holds the byte at this offset. */
   private void moveWindowTo(long offset) {
     if (file == null) {
-      if (folder.freeBytes() - original.size() < spareBytes) {
-        throw new UncheckedIOException(
-            "the disk has no room for a copy of " + original.name(), new IOException("disk full"));
-      }
+      requireRoom();
       file = folder.open(FILE);
       window = new byte[(int) Math.min(COPY_BYTES, original.size())];
     }
@@ -136,8 +133,17 @@ final class SegmentDraft implements AutoCloseable {
     }
   }
 
+  /** Other drafts and the log itself take room meanwhile, so it is checked before each write. */
+  private void requireRoom() {
+    if (folder.freeBytes() - (original.size() - written) < spareBytes) {
+      throw new UncheckedIOException(
+          "the disk has no room for a copy of " + original.name(), new IOException("disk full"));
+    }
+  }
+
   private void write(int length) {
     if (length > 0) {
+      requireRoom();
       file().write(written, window, 0, length);
       file().writeBack();
       written += length;

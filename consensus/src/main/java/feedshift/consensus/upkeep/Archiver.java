@@ -102,7 +102,7 @@ final class Archiver {
 
   /** Runs an edit on the archive's threads. Call it during a pause. */
   <T> CompletableFuture<T> edit(Function<ArchiveEdits, T> work) {
-    return CompletableFuture.supplyAsync(() -> work.apply(edits), archive.threads());
+    return CompletableFuture.supplyAsync(() -> work.apply(edits), archive.editThreads());
   }
 
   private void next() {
@@ -158,7 +158,7 @@ final class Archiver {
     group
         .loop()
         .offload(
-            archive.threads(),
+            archive.uploadThreads(),
             job::getAsBoolean,
             succeeded -> {
               if (succeeded) {

@@ -7,8 +7,11 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The cuts that a gateway is exporting, whose texts must not be erased yet. Thread-safe. */
 public final class ExportedCuts {
-  /** An export whose client takes nothing for so long holds nothing back, and may break off. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+  /**
+   * An export counts until it is closed. Its connection is closed well before it is silent for so
+   * long.
+   */
+  private static final long PATIENCE_NANOS = Duration.ofMinutes(10).toNanos();
 
   private record Use(long cut, long nanoTime) {}
 
@@ -19,9 +22,14 @@ public final class ExportedCuts {
     this.host = host;
   }
 
-  public void goesOn(Object export, long cut) {
+  public void began(Object export, long cut) {
     dropSilent();
     byExport.put(export, new Use(cut, host.nanoTime()));
+  }
+
+  /** It has no effect on an export that has ended. */
+  public void goesOn(Object export) {
+    byExport.computeIfPresent(export, (_, use) -> new Use(use.cut(), host.nanoTime()));
   }
 
   public void ended(Object export) {

@@ -33,7 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class Archive {
   private static final int MOST_TASKS = 64;
   private static final int MOST_BLOCK_BYTES = 1 << 20;
-  private static final int COPY_BYTES = 4 << 20;
+  private static final int COPY_BYTES = 1 << 20;
+
+  /** Together these leave two of a store's eight threads to the look-ups that writes wait for. */
+  private static final int MOST_UPLOADS = 4;
+
+  private static final int MOST_EDITS = 2;
   private static final String PARENT = "../";
   private static final Pattern KEY = Pattern.compile("(.+)\\.([0-9a-f]{16})");
 
@@ -49,6 +54,8 @@ public final class Archive {
   private final ReadCache cache;
   private final int blockBytes;
   private final AtomicInteger tasks = new AtomicInteger();
+  private final Executor uploadThreads = new LimitedExecutor(threads(), MOST_UPLOADS);
+  private final Executor editThreads = new LimitedExecutor(threads(), MOST_EDITS);
   private final Counter bytes;
   private final AtomicLong damageCount = new AtomicLong();
   private final Map<String, Long> failedUploads = new ConcurrentHashMap<>();
@@ -96,6 +103,16 @@ public final class Archive {
     };
   }
 
+  /** A share of the {@link #threads}, for tasks that upload or fetch a whole segment. */
+  public Executor uploadThreads() {
+    return uploadThreads;
+  }
+
+  /** Another share, for tasks that rewrite one. */
+  public Executor editThreads() {
+    return editThreads;
+  }
+
   /** Starts work on its usual threads, and again on the archive's if it turns out to need them. */
   public <T> CompletableFuture<T> retrying(
       Executor usual, Function<Executor, CompletableFuture<T>> work) {
@@ -110,14 +127,17 @@ public final class Archive {
   public Copy put(String name, Source content, long size) {
     requireOwnThread(name);
     Copy copy = new Copy(name, size, hashOf(content, size));
-    upload(copy, content, copy.hash());
+    upload(copy, copy.hash(), () -> store.put(keyOf(copy), content, size));
     return copy;
   }
 
   /** The same under a hash of the caller's, which no content may share that cannot stand for it. */
   public void put(Copy copy, Source content) {
     requireOwnThread(copy.name());
-    upload(copy, content, hashOf(content, copy.size()));
+    upload(
+        copy,
+        hashOf(content, copy.size()),
+        () -> store.putInOrder(keyOf(copy), content, copy.size()));
   }
 
   /**
@@ -174,11 +194,11 @@ public final class Archive {
     return store.hasOldVersions(pathOf(folder));
   }
 
-  private void upload(Copy copy, Source content, long hash) {
+  private void upload(Copy copy, long hash, Runnable put) {
     String name = copy.name();
     long size = copy.size();
     try {
-      store.put(keyOf(copy), content, size);
+      put.run();
       bytes.labelValues("up").inc(size);
       if (!hasHash(copy, hash)) {
         throw new UncheckedIOException(

@@ -19,6 +19,11 @@ public interface ObjectStore {
   /** Durably stores an object, in place of any with that key. Keys have parts between slashes. */
   void put(String key, Source content, long size);
 
+  /** The same for a key whose content changes. If the call fails, it cannot undo a later one. */
+  default void putInOrder(String key, Source content, long size) {
+    put(key, content, size);
+  }
+
   /** Fills the array's range. Throws {@link DamagedData} if the object is missing or too short. */
   void read(String key, long position, byte[] into, int offset, int length);
 
@@ -31,7 +36,7 @@ public interface ObjectStore {
   /** Removes what broken uploads have left in a folder. None may be under way. */
   default void dropUnfinished(String folder) {}
 
-  /** Whether the store still keeps content that {@link #put} has replaced in a folder. */
+  /** Whether the store may still keep content that {@link #put} has replaced in a folder. */
   default boolean hasOldVersions(String folder) {
     return false;
   }

@@ -16,6 +16,8 @@ An upload was given up after a time that went by its size, however well it advan
 
 That time now counts from the last byte that was sent (`S3Upload`). A node also uploads at most four segments at once. An upload is read back in pieces of 1 MiB in place of 4, which takes more calls and lets a read be three times as slow.
 
+That first try archived only 12 MB of 45. A whole small segment fits in the socket's buffer, and then seems to stand still while it is sent. So for half an hour after an upload is given up, others get the time that the buffer takes at 16 KiB a second.
+
 ## Test
 
 `S3UploadTest`, and `faults/shared_uplink_archives_nothing.py`.

@@ -3,6 +3,7 @@ package feedshift.host.archive;
 import feedshift.runtime.archive.ObjectStore.Source;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -51,8 +52,8 @@ final class S3Upload {
           return call.get(since + patience.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException e) {
           if (since == advancedAt) {
-            throw new IOException(
-                "the upload has stood still for " + patience.toSeconds() + " s", e);
+            throw new SocketTimeoutException(
+                "the upload has stood still for " + patience.toSeconds() + " s");
           }
         }
       }

@@ -6,6 +6,7 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.archive.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ public final class SimObjectStore {
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
+  private String location = "first";
   private int readsInThisTask;
   private int mostReadsInATask;
 
@@ -46,6 +48,12 @@ public final class SimObjectStore {
     int most = mostReadsInATask;
     mostReadsInATask = 0;
     return most;
+  }
+
+  /** Nodes that start from now on find these objects, in a store of another name. */
+  public void moveTo(String newLocation, Map<String, byte[]> copied) {
+    location = newLocation;
+    objects.putAll(copied);
   }
 
   public List<String> keys() {
@@ -71,6 +79,7 @@ public final class SimObjectStore {
   /** The store as one run of a node sees it. */
   public ObjectStore connect(Host host) {
     Loop loop = host.newLoop("archive");
+    String connectedTo = location;
     return new ObjectStore() {
       @Override
       public void put(String key, Source content, long size) {
@@ -106,6 +115,11 @@ public final class SimObjectStore {
         return next != null && next.startsWith(folder + "/") && state != State.HIDES_OBJECTS
             ? List.of(new Listed(next, size(next)))
             : List.of();
+      }
+
+      @Override
+      public String location() {
+        return connectedTo;
       }
 
       @Override

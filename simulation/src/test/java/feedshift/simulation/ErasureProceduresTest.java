@@ -77,9 +77,51 @@ class ErasureProceduresTest {
       return app.answer(dc, new Http.Call("GET", "/v1/admin/" + path, "admin", null, new byte[0]));
     }
 
+    void abandonTheWest() {
+      cluster.kill(cluster.nodes(WEST));
+      seconds(12);
+      cluster.askControl(EAST, DcApi.ABANDON_PEER);
+      seconds(2);
+    }
+
+    void refillTheWest() {
+      cluster.start(cluster.nodes(WEST));
+      cluster.refill(WEST);
+      cluster.awaitReady(Duration.ofSeconds(90));
+    }
+
+    /** Takes ranks among the east's log nodes, of which the last three are spares. */
+    Reseating planSeats(int... ranks) {
+      Reseating seats = new Reseating(cluster);
+      seats.useOnly(
+          EAST, Arrays.stream(ranks).map(rank -> cluster.nodes(EAST, Role.LOG)[rank]).toArray());
+      return seats;
+    }
+
+    void postIntoTheArchive() {
+      for (int n = 0; n < POSTS; n++) {
+        app.save(EAST, app.review(CROWD + n, 1, Purges.text(n).repeat(100)));
+      }
+      seconds(3);
+      assertThat(Purges.search(cluster, EAST).get(0)).anyMatch(file -> file.contains(".log."));
+    }
+
+    long waiting(long user) {
+      return admin(EAST, "erasures/" + user).json().required("waiting").asLong();
+    }
+
     void seconds(int seconds) {
       world.runFor(Duration.ofSeconds(seconds));
     }
+  }
+
+  private static ClusterConfig withSpares(ClusterConfig config) {
+    return Reseating.withSpares(config, FOUR_ROW_NODES, 3);
+  }
+
+  private static ClusterConfig withArchive(ClusterConfig config) {
+    ArchiveConfig archive = ArchiveConfig.inFolder(0, "/archive");
+    return config.withLog(100, new ArchiveConfig.PerDc(archive, archive));
   }
 
   @Test
@@ -140,5 +182,118 @@ class ErasureProceduresTest {
     assertThat(run.admin(EAST, "purge").text()).contains("rows/copy-of-a-file", "\"stuck\":true");
     run.world.disk(node).folder("rows").delete("copy-of-a-file");
     Purges.await(run.cluster, run.app, EAST);
+  }
+
+  @Test
+  void theDeletesOfAnAbandonedSideCount() {
+    Run run = Run.start();
+    run.post(WEST);
+    run.delete(WEST);
+    run.seconds(1);
+    run.abandonTheWest();
+
+    run.purgeAndSearch(EAST);
+  }
+
+  @Test
+  void anOrderForEventsThatTheAbandonedSideNeverShowedEnds() {
+    Run run = Run.start();
+    run.post(WEST);
+    run.cluster.kill(run.cluster.nodes(WEST, Role.CONTROL));
+    run.delete(WEST);
+    run.app.answer(EAST, Purges.START);
+    run.abandonTheWest();
+
+    run.purgeAndSearch(EAST);
+  }
+
+  @Test
+  void aRefillBringsNoErasedTextBack() {
+    Run run = Run.start();
+    run.post(EAST);
+    run.delete(EAST);
+    run.purgeAndSearch(EAST);
+    run.cluster.kill(run.cluster.nodes(WEST));
+    Arrays.stream(run.cluster.nodes(WEST)).forEach(node -> run.world.disk(node).wipe());
+
+    run.refillTheWest();
+
+    run.assertNoText(WEST);
+    Purges.await(run.cluster, run.app, WEST);
+  }
+
+  @Test
+  void anOrderOutlivesARefill() {
+    Run run = Run.start();
+    run.post(WEST);
+    run.delete(WEST);
+    run.app.answer(WEST, Purges.START);
+    run.abandonTheWest();
+
+    run.refillTheWest();
+
+    assertThat(run.admin(WEST, "purge").text()).doesNotContain("none");
+    Purges.await(run.cluster, run.app, WEST);
+    run.assertNoText(WEST);
+  }
+
+  @Test
+  void theOrdersMoveWithTheSeats() {
+    Run run = Run.start(ErasureProceduresTest::withSpares);
+    run.post(EAST);
+    run.delete(EAST);
+    run.app.answer(EAST, Purges.START);
+    run.cluster.kill(run.cluster.nodes(EAST, Role.GATEWAY));
+    run.cluster.start(run.cluster.all());
+
+    run.planSeats(3, 4, 5).finish();
+
+    assertThat(run.admin(EAST, "purge").text()).doesNotContain("none");
+    Purges.await(run.cluster, run.app, EAST);
+    run.assertNoText(EAST);
+  }
+
+  @Test
+  void theObjectsOfALogNodeWhoseAdditionIsCalledOffAreErased() {
+    Run run = Run.start(config -> withSpares(withArchive(config)));
+    run.postIntoTheArchive();
+    Purges.purge(run.cluster, run.app, EAST);
+    int newcomer = run.cluster.nodes(EAST, Role.LOG)[3];
+    String folder = "/" + run.cluster.name(newcomer) + "/log-";
+    run.planSeats(0, 1, 3);
+    run.world.runUntil(
+        () -> run.cluster.archive.keys().stream().filter(key -> key.contains(folder)).count() > 2,
+        Duration.ofSeconds(30));
+    run.cluster.kill(newcomer);
+    assertThat(Purges.search(run.cluster, EAST).toString()).contains(folder);
+    run.world.disk(newcomer).wipe();
+    run.delete(EAST);
+    run.app.answer(EAST, Purges.START);
+    run.seconds(20);
+
+    run.planSeats(0, 1, 2);
+
+    Purges.await(run.cluster, run.app, EAST);
+    run.assertNoText(EAST);
+  }
+
+  @Test
+  void aMovedArchiveIsSearchedAgain() {
+    Run run = Run.start(ErasureProceduresTest::withArchive);
+    run.postIntoTheArchive();
+    Map<String, byte[]> copied = new HashMap<>();
+    run.cluster.archive.keys().forEach(key -> copied.put(key, run.cluster.archive.object(key)));
+    run.delete(EAST);
+    run.purgeAndSearch(EAST);
+
+    run.cluster.archive.moveTo("second", copied);
+    for (int node : run.cluster.nodes(EAST, Role.LOG)) {
+      run.cluster.kill(node);
+      run.cluster.start(node);
+      run.cluster.awaitReady(Duration.ofSeconds(30));
+    }
+
+    Purges.await(run.cluster, run.app, EAST);
+    run.assertNoText(EAST);
   }
 }

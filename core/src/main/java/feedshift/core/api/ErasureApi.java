@@ -39,7 +39,20 @@ public final class ErasureApi {
     }
   }
 
-  public record LogReport(List<ReplicaReport> replicas) {}
+  /**
+   * How far a log node is.
+   *
+   * @param workingNodes the log nodes that have or await a seat, as far as it knows. It is empty
+   *     from a node without replicas, and from releases up to 0.9.0
+   */
+  public record LogReport(List<ReplicaReport> replicas, int[] workingNodes) {}
+
+  /** Asks a log replica for the orders that it has. Releases up to 0.9.0 refuse. */
+  public static final Method<OrdersQuery, PartitionOrders> ORDERS =
+      Method.of(235, "erasure_orders", OrdersQuery.class, PartitionOrders.class);
+
+  /** The lineage is that of the callee's data center. */
+  public record OrdersQuery(int partition, long lineage) {}
 
   /** One partition's part of the {@link Orders}. It is stored too. */
   public record PartitionOrders(long purge, Place wanted, Place horizon) {}

@@ -31,6 +31,13 @@ public final class PurgeEndpoint {
   /** Orders a purge of all that either data center has saved by now. */
   public void start(Exchange exchange) {
     long[] saved = new long[layout.streams()];
+    if (node.isAlone()) {
+      // An abandoned side cannot say what it has saved, but its deletes that are here count.
+      for (int partition = 0; partition < layout.partitions(); partition++) {
+        int stream = layout.stream(node.dc().other(), partition);
+        saved[stream] = node.safeCut().positions()[stream];
+      }
+    }
     LogPoll poll = new LogPoll(layout, loop);
     poll.addSaved(node.awaitedDcs(), saved);
     poll.run(

@@ -5,6 +5,7 @@ import feedshift.core.api.LogApi.Place;
 import feedshift.core.api.Positions;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
 import feedshift.gateway.routing.Countdown;
 import feedshift.runtime.Loop;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class Survey {
   record Wait(int node, String detail, boolean isStuck) {}
 
   private final Layout layout;
+  private final Dc dc;
   private final Map<Integer, ErasureApi.LogReport> logs = new TreeMap<>();
   private final Map<Integer, ErasureApi.StoreReport> stores = new TreeMap<>();
   private final Map<Integer, ErasureApi.GatewayReport> gateways = new TreeMap<>();
@@ -39,13 +42,14 @@ final class Survey {
   private final Map<Integer, Refused> silentStores = new TreeMap<>();
   private final Map<Integer, Refused> silentGateways = new TreeMap<>();
 
-  private Survey(Layout layout) {
+  private Survey(Layout layout, Dc dc) {
+    this.dc = dc;
     this.layout = layout;
   }
 
   static void take(
       Layout layout, Loop loop, Dc dc, ErasureApi.Orders orders, Consumer<Survey> onDone) {
-    Survey survey = new Survey(layout);
+    Survey survey = new Survey(layout, dc);
     int[] logs = layout.nodes(dc, Role.LOG);
     int[] stores = layout.allStoreNodes(dc);
     int[] gateways = layout.nodes(dc, Role.GATEWAY);
@@ -150,10 +154,7 @@ final class Survey {
 
   /** The nodes whose files may still hold a text that the purge is to erase. */
   List<Wait> waits(ErasureApi.Orders orders) {
-    List<Wait> waits = new ArrayList<>();
-    silentHolders()
-        .forEach((node, refusal) ->
-            waits.add(new Wait(node, "it does not answer: " + refusal.getMessage(), true)));
+    List<Wait> waits = unsearched();
     logs.forEach((node, report) -> {
       for (ErasureApi.ReplicaReport replica : report.replicas()) {
         if (replica.finishedPurge() < orders.purge()
@@ -188,11 +189,37 @@ final class Survey {
                     .map(ErasureApi.ReplicaReport::clean),
                 stores.values().stream().map(store -> Place.of(store.clean(), partition)))
             .toList();
-    return !silentHolders().isEmpty()
+    return !unsearched().isEmpty()
         ? new Place(0, 0)
         : new Place(
             places.stream().mapToLong(Place::east).min().orElse(0),
             places.stream().mapToLong(Place::west).min().orElse(0));
+  }
+
+  /** The nodes whose answers, if any, do not cover all that they must search. */
+  private List<Wait> unsearched() {
+    List<Wait> waits = new ArrayList<>();
+    silentHolders()
+        .forEach((node, refusal) ->
+            waits.add(new Wait(node, "it does not answer: " + refusal.getMessage(), true)));
+    logs.forEach((node, report) -> {
+      if (report.workingNodes().length > 0
+          && !Arrays.equals(report.workingNodes(), layout.workingLogNodes(dc))) {
+        waits.add(
+            new Wait(
+                node,
+                "it goes by other log nodes than the gateway: copy the cluster file to every machine",
+                true));
+      }
+      IntStream.range(0, layout.partitions())
+          .filter(partition -> layout.logSeats().seatOf(dc, partition, node) != LogSeats.NO_SEAT)
+          .filter(
+              partition -> report.replicas().stream().noneMatch(it -> it.partition() == partition))
+          .forEach(partition ->
+              waits.add(
+                  new Wait(node, "partition " + partition + ": its replica is not open", true)));
+    });
+    return waits;
   }
 
   /** A node that is only a gateway has no events on its disk. */

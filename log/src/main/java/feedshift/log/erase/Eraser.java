@@ -1,15 +1,14 @@
 package feedshift.log.erase;
 
+import feedshift.core.api.DcState;
 import feedshift.consensus.replica.ReplicatedLog;
 import feedshift.consensus.segment.EditNote;
+import feedshift.consensus.segment.EntryEditor;
 import feedshift.consensus.upkeep.LogEditor;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi.Place;
-import feedshift.core.config.Dc;
-import feedshift.core.config.Layout;
-import feedshift.core.config.LogSeats;
-import feedshift.core.config.Role;
 import feedshift.log.partition.DiskReserve;
+import feedshift.log.partition.LogEntry;
 import feedshift.log.partition.LogPoint;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.Places;
@@ -25,10 +24,7 @@ import feedshift.runtime.Refused;
 import feedshift.runtime.SmallFile;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -53,11 +49,7 @@ public final class Eraser {
   private static final Duration ROUTINE_REST = Duration.ofSeconds(4);
   private static final Duration RETRY = Duration.ofSeconds(1);
 
-  /** The orders, and when the first came, in Unix milliseconds. */
-  public record Saved(ErasureApi.PartitionOrders orders, long since) {}
-
-  static final Saved NO_ORDERS =
-      new Saved(new ErasureApi.PartitionOrders(0, Places.START, Places.START), 0);
+  
 
   private final Partition partition;
   private final Host host;
@@ -67,8 +59,8 @@ public final class Eraser {
   private final Provenance provenance;
   private final DeadTexts texts;
   private final SetAsideFiles setAside;
-  private final SmallFile<Saved> ordersFile;
-  private volatile Saved saved = NO_ORDERS;
+  private final SavedOrders saved;
+  private final OrdersRecovery recovery;
   private volatile String obstacle = "";
   private boolean isBusy;
 
@@ -88,47 +80,49 @@ public final class Eraser {
     host = partition.host();
     texts = new DeadTexts(host, directory);
     setAside = new SetAsideFiles(partition, texts);
-    ordersFile = new SmallFile<>(folder.folder("raft"), "erasure-orders", 1, Codec.of(Saved.class));
-    try {
-      saved = Objects.requireNonNullElse(ordersFile.read(), NO_ORDERS);
-    } catch (DamagedData e) {
-      LOG.warn(
-          "Partition {} erases nothing until its next orders: {}",
-          partition.number(),
-          e.getMessage());
-    }
+    saved = new SavedOrders(folder);
+    recovery = new OrdersRecovery(partition, loop, provenance, recent, setAside, saved);
+    loop.execute(recovery::startOnceServing);
+  }
+
+  /** See {@link ErasureApi.LogReport}. Safe on any thread. */
+  int[] workingLogNodes() {
+    return partition.layout().workingLogNodes(partition.home());
+  }
+
+  /** Ends once the replica has asked its peers for their orders. Safe on any thread. */
+  CompletableFuture<?> informed() {
+    provenance.requireServing();
+    return recovery.firstTry();
+  }
+
+  /** Safe on any thread. */
+  ErasureApi.PartitionOrders ordersFor(long lineage) {
+    provenance.requireServing();
+    DcState.requireLineage(lineage, provenance.lineage());
+    return saved.get();
   }
 
   /** Safe on any thread. */
   ErasureLookups lookups() {
     provenance.requireServing();
-    return new ErasureLookups(
-        partition, texts, recent.committed().place(), saved.orders().horizon());
+    return new ErasureLookups(partition, texts, recent.committed().place(), saved.get().horizon());
   }
 
   /** Durably takes orders, if it has all that they speak of. It waits for the disk. */
-  synchronized void obey(ErasureApi.Orders orders, Executor threads) {
+  void obey(ErasureApi.Orders orders, Executor threads) {
     if (!provenance.isServing() || orders.lineage() != provenance.lineage()) {
       return;
     }
-    ErasureApi.PartitionOrders held = saved.orders();
-    var next =
+    var own =
         new ErasureApi.PartitionOrders(
-            Math.max(held.purge(), orders.purge()),
-            Places.max(held.wanted(), Place.of(orders.wanted(), partition.number())),
-            Places.max(held.horizon(), Place.of(orders.horizon(), partition.number())));
-    if (!recent.committed().place().holds(Places.max(next.wanted(), next.horizon()))) {
+            orders.purge(),
+            Place.of(orders.wanted(), partition.number()),
+            Place.of(orders.horizon(), partition.number()));
+    if (!recent.committed().place().holds(Places.max(own.wanted(), own.horizon()))) {
       return;
     }
-    if (!next.equals(held)) {
-      Saved taken = new Saved(next, saved.since() == 0 ? host.wallMillis() : saved.since());
-      try {
-        ordersFile.replaceDurably(taken);
-      } catch (UncheckedIOException e) {
-        throw new Refused(Refused.Reason.DISK_FULL, String.valueOf(e.getMessage()));
-      }
-      saved = taken;
-    }
+    saved.raiseDurably(own, host.wallMillis());
     loop.execute(() -> {
       if (!isBusy) {
         isBusy = true;
@@ -140,7 +134,7 @@ public final class Eraser {
   /** It waits for the disk. */
   ErasureApi.ReplicaReport report() {
     Progress.Pass whole = Progress.decode(note().content()).whole();
-    ErasureApi.PartitionOrders orders = saved.orders();
+    ErasureApi.PartitionOrders orders = saved.get();
     if (whole == null || !stillHolds(whole)) {
       return new ErasureApi.ReplicaReport(partition.number(), orders, 0, Places.START, obstacle);
     }
@@ -162,6 +156,7 @@ public final class Eraser {
   private boolean stillHolds(Progress.Pass finished) {
     return provenance.isServing()
         && recent.committed().place().holds(finished.goal().horizon())
+        && finished.files().done().containsAll(ArchiveScope.of(partition).parts())
         && setAside.firstAfter(finished.files()) == null;
   }
 
@@ -173,7 +168,8 @@ public final class Eraser {
             .thenComposeAsync(
                 goal ->
                     goal != null
-                        ? CompletableFuture.completedFuture(new Progress.Pass(goal))
+                        ? CompletableFuture.completedFuture(
+                            new Progress.Pass(goal, ArchiveScope.of(partition)))
                         : step(progress.pass(), threads),
                 loop)
             .whenCompleteAsync((reached, _) -> save(generation, progress, reached), threads)
@@ -182,7 +178,7 @@ public final class Eraser {
 
   /** The pass to begin now, if any. A purge takes the place of a routine pass. */
   private Progress.@Nullable Goal dueGoal(Progress progress) {
-    ErasureApi.PartitionOrders orders = saved.orders();
+    ErasureApi.PartitionOrders orders = saved.get();
     LogPoint end = recent.committed();
     if (!provenance.isServing() || !log.get().isCurrent() || !end.place().holds(orders.horizon())) {
       throw new Refused(Refused.Reason.NOT_READY, "its log is catching up");
@@ -210,7 +206,7 @@ public final class Eraser {
   }
 
   private boolean owesPurge(Progress progress) {
-    ErasureApi.PartitionOrders orders = saved.orders();
+    ErasureApi.PartitionOrders orders = saved.get();
     Progress.Pass whole = progress.whole();
     return orders.purge() > 0
         && (whole == null
@@ -237,16 +233,18 @@ public final class Eraser {
       case LOCAL ->
           editor
               .editLocal(pass.nextIndex(), texts.ownEditor(horizon), DiskReserve.BYTES, threads)
-              .thenApply(pass::at);
-      case ARCHIVE ->
-          editor
-              .editArchived(
-                  pass.object(),
-                  texts.ownEditor(horizon),
-                  texts.foreignEditor(horizon),
-                  formerHolders(),
-                  DiskReserve.BYTES)
-              .thenApply(pass::after);
+              .thenApplyAsync(index -> afterLocalFile(pass.at(index)), threads);
+      case ARCHIVE -> {
+        ArchiveScope scope = ArchiveScope.of(partition);
+        yield editor
+            .editArchived(
+                pass.object(),
+                texts.ownEditor(horizon),
+                texts.foreignEditor(horizon),
+                scope.formerHolders(),
+                DiskReserve.BYTES)
+            .thenApply(pass.within(scope)::after);
+      }
       case SET_ASIDE, OVER ->
           CompletableFuture.supplyAsync(
               () -> pass.after(setAside.eraseNext(pass.files(), horizon)), threads);
@@ -254,23 +252,21 @@ public final class Eraser {
   }
 
   /**
-   * The nodes that may have left objects of this partition in the archive. Whoever has taken a seat
-   * erases in those, and the first seat does too, for a learner that never got its seat.
+   * The newest entries are read from memory, also by a refill. They are erased after the files,
+   * from which a restart would load them again.
    */
-  private NavigableSet<String> formerHolders() {
-    Layout layout = partition.layout();
-    Dc home = partition.home();
-    NavigableSet<String> names = new TreeSet<>();
-    if (layout.logSeats().hasMoved(home, partition.number(), partition.seat())
-        || (partition.seat() == 0 && layout.config().logPlanOf(home) != null)) {
-      LogSeats.Move next = layout.logSeats().next(home, partition.number());
-      Arrays.stream(layout.nodes(home, Role.LOG))
-          .filter(
-              node -> layout.logSeats().seatOf(home, partition.number(), node) == LogSeats.NO_SEAT)
-          .filter(node -> next == null || node != next.node())
-          .forEach(node -> names.add(layout.nameOf(node)));
+  private Progress.Pass afterLocalFile(Progress.Pass reached) {
+    if (reached.stage() != Progress.Stage.LOCAL) {
+      EntryEditor editor = texts.ownEditor(reached.goal().horizon());
+      for (RecentEntries.Held held : recent.window().from(_ -> true)) {
+        long index = held.entry().after().index();
+        byte[] bytes = held.entry().toBytes();
+        if (editor.edit(index, bytes, 0, bytes.length)) {
+          loop.execute(() -> recent.replace(new LogEntry(index, bytes)));
+        }
+      }
     }
-    return names;
+    return reached;
   }
 
   private void save(long generation, Progress progress, Progress.@Nullable Pass reached) {

@@ -42,6 +42,11 @@ public final class ErasureService {
         ErasureApi.LOG,
         (_, orders) -> CompletableFuture.supplyAsync(() -> obey(orders), host.diskReaders()));
     host.serve(
+        ErasureApi.ORDERS,
+        (_, query) ->
+            CompletableFuture.completedFuture(
+                byPartition.apply(query.partition()).ordersFor(query.lineage())));
+    host.serve(
         ErasureApi.DELETES,
         (_, query) ->
             settled
@@ -57,7 +62,8 @@ public final class ErasureService {
 
   /** Takes deleted texts out of an export's range. */
   public CompletableFuture<LogApi.Events> forExport(LogApi.EventsQuery query, LogApi.Events range) {
-    return lookups(query.partition()).forExport(query, range);
+    Eraser eraser = byPartition.apply(query.partition());
+    return eraser.informed().thenCompose(_ -> eraser.lookups().forExport(query, range));
   }
 
   private ErasureLookups lookups(int partition) {
@@ -66,18 +72,21 @@ public final class ErasureService {
 
   private ErasureApi.LogReport obey(ErasureApi.Orders orders) {
     List<Eraser> present = erasers.get();
+    // It is read first, so the replicas' reports go by a plan that is at least as new.
+    int[] working = present.isEmpty() ? new int[0] : present.getFirst().workingLogNodes();
     present.forEach(eraser -> eraser.obey(orders, task -> thread().execute(task)));
     return new ErasureApi.LogReport(
         Stream.concat(
                 present.stream().map(Eraser::report),
                 leftovers.get().stream().map(ErasureService::reportOf))
-            .toList());
+            .toList(),
+        working);
   }
 
   private static ErasureApi.ReplicaReport reportOf(Leftover left) {
     return new ErasureApi.ReplicaReport(
         left.partition(),
-        Eraser.NO_ORDERS.orders(),
+        SavedOrders.NONE,
         0,
         Places.START,
         "its seat has moved, and texts may be left in "

@@ -1,5 +1,6 @@
 package feedshift.log.erase;
 
+import java.util.List;
 import feedshift.consensus.segment.ArchiveEdits;
 import feedshift.core.api.LogApi.Place;
 import feedshift.runtime.Codec;
@@ -53,8 +54,20 @@ public record Progress(@Nullable Pass pass, long searchedAt, @Nullable Pass whol
       Archive.@Nullable Copy object,
       SetAsideFiles.Cursor files,
       String leftover) {
-    Pass(Goal goal) {
-      this(goal, Stage.LOCAL, 1, null, SetAsideFiles.Cursor.START, "");
+    Pass(Goal goal, ArchiveScope scope) {
+      this(goal, Stage.LOCAL, 1, null, new SetAsideFiles.Cursor(scope.parts(), "", ""), "");
+    }
+
+    /** Without the parts of the archive that it is about to pass over. */
+    Pass within(ArchiveScope scope) {
+      List<String> done = files.done().stream().filter(name -> !scope.hasLost(name)).toList();
+      return new Pass(
+          goal,
+          stage,
+          nextIndex,
+          object,
+          new SetAsideFiles.Cursor(done, files.folder(), files.file()),
+          leftover);
     }
 
     Pass at(long index) {

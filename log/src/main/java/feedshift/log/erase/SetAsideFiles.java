@@ -22,12 +22,11 @@ public final class SetAsideFiles {
   /**
    * How far a pass has come.
    *
-   * @param done names in the data folder
+   * @param done names in the data folder, and the parts of the pass's {@link ArchiveScope}
    * @param folder the old log that is under way, or empty
    * @param file the last of its files that is done
    */
   public record Cursor(List<String> done, String folder, String file) {
-    static final Cursor START = new Cursor(List.of(), "", "");
 
     Cursor withDone(String name) {
       return new Cursor(Stream.concat(done.stream(), Stream.of(name)).toList(), "", "");
@@ -63,6 +62,24 @@ public final class SetAsideFiles {
         || !CutOffEvents.pendingOf(partition).isEmpty();
   }
 
+  /** The number of the last purge that any old log was ordered to do, or 0. */
+  long lastPurge() {
+    return OldLogFolders.allOf(disk, partition.number()).stream()
+        .mapToLong(this::lastPurgeOf)
+        .max()
+        .orElse(0);
+  }
+
+  private long lastPurgeOf(String oldLog) {
+    try {
+      Disk folder = disk.folder(oldLog);
+      return folder.list().contains("raft") ? new SavedOrders(folder).get().purge() : 0;
+    } catch (UncheckedIOException _) {
+      // The refill names a folder that cannot be read, and the node must start for that.
+      return 0;
+    }
+  }
+
   /** Durably erases in one file. */
   Step eraseNext(Cursor cursor, Place horizon) {
     if (areInUse()) {
@@ -79,7 +96,16 @@ public final class SetAsideFiles {
       }
       eraseInCutOff(name, horizon);
       return new Step(cursor.withDone(name), false, "");
-    } catch (DamagedData | UncheckedIOException e) {
+    } catch (UncheckedIOException e) {
+      // The disk may only be full for now, so the pass tries again.
+      throw new Refused(
+          Refused.Reason.NOT_READY,
+          "texts may be left in "
+              + name
+              + " ("
+              + e.getMessage()
+              + "): mend the disk, or delete that");
+    } catch (DamagedData e) {
       return new Step(cursor.withDone(name), false, name + " (" + e.getMessage() + ")");
     }
   }

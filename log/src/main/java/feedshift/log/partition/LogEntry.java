@@ -36,6 +36,7 @@ public final class LogEntry {
   private final int count;
   private final int verdictsAt;
   private final int eventsAt;
+  private final int start;
   private final int end;
 
   public LogEntry(long index, byte[] bytes) {
@@ -58,7 +59,12 @@ public final class LogEntry {
     count = in.getSize();
     verdictsAt = in.skip(in.getSize());
     eventsAt = in.position();
+    start = offset;
     end = offset + length;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOfRange(bytes, start, end);
   }
 
   public Dc stream() {

@@ -113,6 +113,14 @@ public final class RecentEntries {
     window = new Window(kept.before, kept.held, kept.size + 1);
   }
 
+  /** Puts an erased copy in an entry's place, if it is still held. Readers may get either. */
+  public void replace(LogEntry erased) {
+    List<Held> from = window.from(point -> point.index() >= erased.after().index());
+    if (!from.isEmpty() && from.getFirst().entry().after().equals(erased.after())) {
+      from.set(0, new Held(erased, from.getFirst().actors()));
+    }
+  }
+
   private Window newerHalf(Window full) {
     long keepAfter = full.end().eventBytes() - maxBytes / 2;
     int keep =

@@ -76,6 +76,11 @@ public final class Archive {
             .register(host.metrics());
   }
 
+  /** See {@link ObjectStore#location}. */
+  public String location() {
+    return store.location();
+  }
+
   /** How often a read has found an object missing or damaged. */
   public long damageCount() {
     return damageCount.get();

@@ -41,6 +41,9 @@ public interface ObjectStore {
     return false;
   }
 
+  /** Tells this store from any other. It holds no secret, and makes no call. */
+  String location();
+
   /** The threads that may wait for this store. Nothing else needs them. */
   Executor threads();
 }

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.DcApi;
 import feedshift.core.api.ErasureApi;
+import feedshift.core.config.ArchiveConfig;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +110,18 @@ class ErasureProceduresTest {
       assertThat(Purges.search(cluster, EAST).get(0)).anyMatch(file -> file.contains(".log."));
     }
 
+    List<String> filesWith(String text) {
+      return Arrays.stream(cluster.all())
+          .boxed()
+          .flatMap(node ->
+              world.disk(node).files().stream()
+                  .filter(file ->
+                      new String(world.disk(node).content(file), StandardCharsets.ISO_8859_1)
+                          .contains(text))
+                  .map(file -> cluster.name(node) + "/" + file))
+          .toList();
+    }
+
     long waiting(long user) {
       return admin(EAST, "erasures/" + user).json().required("waiting").asLong();
     }
@@ -121,7 +137,7 @@ class ErasureProceduresTest {
 
   private static ClusterConfig withArchive(ClusterConfig config) {
     ArchiveConfig archive = ArchiveConfig.inFolder(0, "/archive");
-    return config.withLog(100, new ArchiveConfig.PerDc(archive, archive));
+    return config.withLog(100L, new ArchiveConfig.PerDc(archive, archive));
   }
 
   @Test
@@ -295,5 +311,65 @@ class ErasureProceduresTest {
 
     Purges.await(run.cluster, run.app, EAST);
     run.assertNoText(EAST);
+  }
+
+  @Test
+  void aShortTextGoesOnceAllNodesCanReadItsErasedForm() {
+    Run run = Run.start();
+    run.seconds(2);
+    String longIds =
+        "{'actor':%1$d,'id':%1$d,'restaurant':%1$d,'time':1700000000000,'type':'checkin','text':'PIN3'}";
+    String itsDelete =
+        "{'actor':%1$d,'id':1,'time':1700000000001,'type':'delete','post':{'author':%1$d,'id':%1$d}}";
+    List<String> events =
+        List.of(
+            run.app.review(CROWD, 1, "PIN1"),
+            run.app.edit(CROWD, 3, 1, "PIN2"),
+            run.app.delete(CROWD, 2, 1),
+            longIds.formatted(Long.MAX_VALUE).replace('\'', '"'),
+            itsDelete.formatted(Long.MAX_VALUE).replace('\'', '"'));
+    run.app.save(EAST, events);
+    assertThat(run.filesWith("PIN")).isNotEmpty();
+
+    Arrays.stream(Dc.values()).forEach(dc -> Purges.purge(run.cluster, run.app, dc));
+
+    assertThat(run.filesWith("PIN")).isEmpty();
+    // The identities and the row store are then made from erased events.
+    for (int node : run.cluster.nodes(EAST, Role.LOG)) {
+      run.cluster.kill(node);
+      run.world.disk(node).wipe();
+      run.cluster.start(node);
+      run.cluster.awaitReady(Duration.ofSeconds(30));
+    }
+    run.operator.reach("start", "moved");
+    assertThat(run.app.answer(EAST, App.write(events)).json().get("duplicates").asInt())
+        .isEqualTo(events.size());
+    assertThat(run.admin(EAST, "export").text()).contains("erased").doesNotContain("PIN");
+  }
+
+  @Test
+  void noShortTextIsErasedAndNoPurgeIsDoneWhileANodeMayBeOfAnEarlierRelease() {
+    Run run = Run.start();
+    run.postIntoRowFiles();
+    int silent = run.cluster.nodes(WEST, Role.ROW)[0];
+    int[] logs = run.cluster.nodes(EAST, Role.LOG);
+    run.cluster.kill(silent);
+    run.cluster.kill(logs);
+    for (int node : logs) {
+      List.of("log-0", "log-1")
+          .forEach(
+              log -> run.world.disk(node).folder(log).folder("raft").delete("erases-short-texts"));
+    }
+    run.cluster.start(logs);
+    run.app.save(EAST, run.app.review(CROWD, 5, "PIN1"), run.app.delete(CROWD, 6, 5));
+    run.app.answer(EAST, Purges.START);
+    run.seconds(15);
+
+    assertThat(run.admin(EAST, "purge").text())
+        .contains("running", "west-row-0 is not known to run release 0.9.1");
+    assertThat(run.filesWith("PIN")).anyMatch(file -> file.startsWith("east-log"));
+    run.cluster.start(silent);
+    Purges.await(run.cluster, run.app, EAST);
+    assertThat(run.filesWith("PIN")).noneMatch(file -> file.startsWith("east"));
   }
 }

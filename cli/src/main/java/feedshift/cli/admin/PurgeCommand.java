@@ -61,7 +61,7 @@ public final class PurgeCommand implements Callable<Integer> {
     System.out.println(
         "The texts of the posts that were deleted before this purge are erased"
             + (only == null ? "" : " in the " + only)
-            + ". Texts of up to 8 bytes stay in the log, in place of their hashes.");
+            + ".");
     return 0;
   }
 

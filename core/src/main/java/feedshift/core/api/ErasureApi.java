@@ -45,11 +45,14 @@ public final class ErasureApi {
    * @param workingNodes the log nodes that have or await a seat, as far as it knows. It is empty
    *     from a node without replicas, and from releases up to 0.9.0
    */
-  public record LogReport(List<ReplicaReport> replicas, int[] workingNodes) {}
+  public record LogReport(
+      List<ReplicaReport> replicas, int[] workingNodes, boolean readsShortTexts) {}
 
   /** Asks a log replica for the orders that it has. Releases up to 0.9.0 refuse. */
-  public static final Method<OrdersQuery, PartitionOrders> ORDERS =
-      Method.of(235, "erasure_orders", OrdersQuery.class, PartitionOrders.class);
+  public static final Method<OrdersQuery, HeldOrders> ORDERS =
+      Method.of(235, "erasure_orders", OrdersQuery.class, HeldOrders.class);
+
+  public record HeldOrders(PartitionOrders orders, boolean coverShortTexts) {}
 
   /** The lineage is that of the callee's data center. */
   public record OrdersQuery(int partition, long lineage) {}
@@ -62,9 +65,23 @@ public final class ErasureApi {
    *
    * @param finishedPurge the last purge for which it has searched all its files
    * @param obstacle why it cannot go on, or empty
+   * @param coversShortTexts whether it has taken {@link #COVER_SHORT_TEXTS}
    */
   public record ReplicaReport(
-      int partition, PartitionOrders orders, long finishedPurge, Place clean, String obstacle) {}
+      int partition,
+      PartitionOrders orders,
+      long finishedPurge,
+      Place clean,
+      String obstacle,
+      boolean coversShortTexts) {}
+
+  /**
+   * Tells a log node that all nodes of both data centers have reported {@code readsShortTexts},
+   * which releases up to 0.9.0 do not. Only then do its replicas erase, and make room for that in
+   * new events.
+   */
+  public static final Method<Method.None, Method.None> COVER_SHORT_TEXTS =
+      Method.of(236, "cover_short_texts", Method.None.class, Method.None.class);
 
   /**
    * How far a list or row node is.
@@ -72,7 +89,8 @@ public final class ErasureApi {
    * @param oldestNeededCut no read or verification in the data center needs an earlier one
    * @param obstacle why it cannot go on, or empty
    */
-  public record StoreReport(long oldestNeededCut, long[] clean, String obstacle) {}
+  public record StoreReport(
+      long oldestNeededCut, long[] clean, String obstacle, boolean readsShortTexts) {}
 
   /**
    * What a gateway knows.
@@ -80,7 +98,8 @@ public final class ErasureApi {
    * @param oldestExportedCut the oldest cut that it is exporting, or {@link Long#MAX_VALUE}
    * @param retiredStores the store nodes of its data center that may be stopped for good
    */
-  public record GatewayReport(long oldestExportedCut, int[] retiredStores) {}
+  public record GatewayReport(
+      long oldestExportedCut, int[] retiredStores, boolean readsShortTexts) {}
 
   /** Whether the posts of some erased events are deleted, from one current replica. */
   public static final Method<DeletesQuery, Deletes> DELETES =

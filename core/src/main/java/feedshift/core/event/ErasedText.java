@@ -10,21 +10,46 @@ import java.util.Arrays;
  * log's fingerprint and its stream's. Replicas may therefore erase at different times.
  *
  * <p>The highest bit of the rating's byte marks the event. The content hash follows that byte, then
- * zeros, and then four bytes that restore the CRC. See docs/formats/log-entries.md.
+ * zeros, and then four bytes that restore the CRC. A text under 9 bytes leaves too little room for
+ * that, so its event gets a {@link PackedHead}. See docs/formats/log-entries.md.
  */
 public final class ErasedText {
   static final int MARK = 0x80;
 
   private static final int KEPT_BYTES = Long.BYTES + Integer.BYTES;
 
+  /** What an event needs from its rating on, to be erased with its head as it is. */
+  static final int ROOM_BYTES = 1 + KEPT_BYTES;
+
   /** That of CRC-32C, with its bits reversed. */
   private static final int POLYNOMIAL = 0x82f63b78;
 
   private ErasedText() {}
 
-  /** Whether the event has a text to erase, and room for what is kept. A text of 9 bytes has. */
+  /** Whether the event has a text to erase, and room for what is kept. */
   public static boolean fitsIn(EventView event) {
-    return event.hasText() && event.offset() + event.length() - event.ratingAt() > KEPT_BYTES;
+    return event.hasText()
+        && (!isShort(event) || PackedHead.fits(event, event.length() - KEPT_BYTES));
+  }
+
+  private static boolean isShort(EventView event) {
+    return event.tailBytes() < ROOM_BYTES && event.hasText();
+  }
+
+  /** Whether its text is so short, and its ids are so long, that it cannot be erased as it is. */
+  public static boolean lacksRoom(EventView event) {
+    return isShort(event) && !fitsIn(event);
+  }
+
+  /**
+   * Writes a sized event, followed by zeros if it {@link #lacksRoom}. They are no part of its
+   * content, but releases up to 0.9.0 would hash them.
+   */
+  public static void writeWithRoom(EventView event, ByteWriter out) {
+    int length = event.length() + (lacksRoom(event) ? ROOM_BYTES - event.tailBytes() : 0);
+    byte[] bytes = new byte[length];
+    System.arraycopy(event.array(), event.offset(), bytes, 0, event.length());
+    out.putSized(bytes);
   }
 
   /** Changes the bytes under the view, which must be of an event that it {@link #fitsIn}. */
@@ -35,14 +60,28 @@ public final class ErasedText {
     byte[] bytes = event.array();
     long hash = event.contentHash();
     int crc = Bytes.checksum(bytes, event.offset(), event.length());
-    int hashAt = event.ratingAt() + 1;
     int patchAt = event.offset() + event.length() - Integer.BYTES;
 
-    bytes[event.ratingAt()] |= (byte) MARK;
-    Arrays.fill(bytes, hashAt, patchAt, (byte) 0);
-    Bytes.setLong(bytes, hashAt, hash);
+    if (isShort(event)) {
+      PackedHead.write(event.toEvent(), bytes, event.offset(), event.length() - KEPT_BYTES);
+      Bytes.setLong(bytes, patchAt - Long.BYTES, hash);
+    } else {
+      int hashAt = event.ratingAt() + 1;
+      bytes[event.ratingAt()] |= (byte) MARK;
+      Arrays.fill(bytes, hashAt, patchAt, (byte) 0);
+      Bytes.setLong(bytes, hashAt, hash);
+    }
     int reached = ~Bytes.checksum(bytes, event.offset(), patchAt - event.offset());
     Bytes.setInt(bytes, patchAt, reached ^ beforeFourZeros(~crc));
+    event.wrap(bytes, event.offset(), event.length());
+  }
+
+  /** The shortest erased form of an event that has a {@link PackedHead}. */
+  static byte[] unpacked(byte[] bytes, int offset, int length) {
+    Event head = PackedHead.read(bytes, offset, length - KEPT_BYTES);
+    ByteWriter out = new ByteWriter();
+    write(head, Bytes.getLong(bytes, offset + length - KEPT_BYTES), out);
+    return out.toArray();
   }
 
   /** Writes the shortest erased form of an event whose original had this content hash. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -75,9 +76,68 @@ class ErasedTextTest {
   }
 
   @Test
-  void aTextOfEightBytesHasNoRoomButCanBeWrittenAnew() {
+  void aShortTextGoesTooWhateverItsIds() {
+    for (int seed = 0; seed < 20_000; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      long[] ids =
+          random
+              .longs(3)
+              .map(id -> id >>> (random.nextBoolean() ? 1 : random.nextInt(1, 64)))
+              .toArray();
+      EventType type = WITH_TEXT.get(seed % 4);
+      byte[] text = "x".repeat(random.nextInt(1, 9)).getBytes(UTF_8);
+      boolean isPhoto = type == EventType.PHOTO;
+      Event original =
+          new Event(
+              ids[0],
+              ids[1],
+              random.nextLong(1, 2L << random.nextInt(42)),
+              type,
+              type.isPost() ? ids[2] : ids[0],
+              type.isPost() ? 0 : ids[2],
+              type == EventType.REVIEW ? random.nextInt(1, 6) : 0,
+              isPhoto ? null : text,
+              isPhoto ? text : null);
+      ByteWriter out = new ByteWriter();
+      original.writeSized(out);
+      byte[] plain = out.toArray();
+      if (text.length == 8
+          || !type.isPost()
+          || Arrays.stream(ids).filter(id -> id < 1L << 32).count() >= 2) {
+        assertThat(ErasedText.fitsIn(view(plain))).as("as an earlier release saved it").isTrue();
+      }
+      ErasedText.writeWithRoom(view(plain), out.clear());
+      byte[] saved = out.toArray();
+      PostState.of(view(saved), out.clear());
+      assertThat(out.toArray()).isEqualTo(plain);
+      assertThat(view(saved).contentHash()).isEqualTo(view(plain).contentHash());
+
+      byte[] erased = erased(saved);
+
+      assertThat(Bytes.checksum(erased, 0, erased.length))
+          .isEqualTo(Bytes.checksum(saved, 0, saved.length));
+      assertThat(new String(erased, ISO_8859_1)).doesNotContain("xxxx");
+      assertThat(view(erased).isErased()).isTrue();
+      assertThat(view(erased).contentHash()).isEqualTo(view(plain).contentHash());
+      assertThat(view(erased).toEvent())
+          .isEqualTo(
+              new Event(
+                  ids[0],
+                  ids[1],
+                  original.time(),
+                  type,
+                  original.subject(),
+                  original.post(),
+                  original.rating(),
+                  null,
+                  null));
+      assertThat(merged(erased, plain)).isEqualTo(erased);
+    }
+  }
+
+  @Test
+  void anErasedEventCanBeWrittenAnew() {
     EventView event = view(sized(EventType.REVIEW, 8));
-    assertThat(ErasedText.fitsIn(event)).isFalse();
 
     ByteWriter out = new ByteWriter();
     ErasedText.write(event.toEvent(), event.contentHash(), out);

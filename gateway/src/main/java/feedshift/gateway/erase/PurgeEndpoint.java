@@ -83,7 +83,8 @@ public final class PurgeEndpoint {
     json.name("state").string(orders.purge() == 0 ? "none" : state);
     json.name("number").number(orders.purge());
     json.name("events").number(Arrays.stream(orders.wanted()).sum());
-    json.name("detail").string(Purger.isAwaited(orders) ? purger.obstacle() : "");
+    json.name("detail")
+        .string(Purger.isAwaited(orders) || !survey.anyCoversShortTexts() ? purger.obstacle() : "");
     json.name("waiting").beginArray();
     for (Survey.Wait wait : waits) {
       json.beginObject().name("node").string(layout.nameOf(wait.node()));

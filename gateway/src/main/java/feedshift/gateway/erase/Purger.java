@@ -44,17 +44,21 @@ public final class Purger {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int ORDER_ATTEMPTS = 8;
 
+  /** So many gateways call every node as soon as they start. */
+  private static final int EARLY_GATEWAYS = 2;
+
   /** Positions that both data centers showed while a cut was visible here. */
   private record Shown(long cut, long nanoTime, long[] positions) {}
 
   private final GatewayNode node;
   private final Layout layout;
   private final Loop loop;
+  private final ShortTexts shortTexts;
 
   /** The next horizon, which an earlier round has taken. */
   private @Nullable Shown candidate;
 
-  /** Why the horizon did not rise in the last round, or empty. */
+  /** Why the last round did not raise the horizon or cover short texts, or empty. */
   private String obstacle = "";
 
   private boolean knowsAllUpgraded;
@@ -67,6 +71,7 @@ public final class Purger {
     this.node = node;
     this.loop = loop;
     layout = node.layout();
+    shortTexts = new ShortTexts(node, loop);
   }
 
   /** Starts the routine rounds, and answers other gateways. Call it for one purger of a node. */
@@ -77,8 +82,13 @@ public final class Purger {
             (_, _) ->
                 CompletableFuture.completedFuture(
                     new ErasureApi.GatewayReport(
-                        node.exportedCuts().oldest(), RetiredStores.knownTo(node))));
+                        node.exportedCuts().oldest(),
+                        RetiredStores.knownTo(node),
+                        /* readsShortTexts= */ true)));
     int rank = Arrays.binarySearch(layout.nodes(node.dc(), Role.GATEWAY), node.host().node());
+    if (rank < EARLY_GATEWAYS) {
+      loop.execute(shortTexts::coverSoon);
+    }
     loop.execute(() ->
         loop.schedule(
             STAGGER.multipliedBy(Math.max(0, rank)), () -> loop.every(ROUTINE, this::round)));
@@ -180,12 +190,15 @@ public final class Purger {
       ErasureApi.Orders held = survey.orders(state.lineage());
       // No horizon is set before all nodes are upgraded, and a node cannot go back.
       knowsAllUpgraded |= Arrays.stream(held.horizon()).anyMatch(position -> position > 0);
-      checkReleases(
-          true,
-          why -> {
-            obstacle = why == null ? "" : why;
-            pass(why == null ? raised(held, survey) : held, state);
-          });
+      shortTexts.cover(
+          survey,
+          uncovered ->
+              checkReleases(
+                  true,
+                  why -> {
+                    obstacle = why != null ? why : Objects.requireNonNullElse(uncovered, "");
+                    pass(why == null ? raised(held, survey) : held, state);
+                  }));
     });
   }
 

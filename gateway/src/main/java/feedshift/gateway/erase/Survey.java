@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +146,35 @@ final class Survey {
         .orElse(null);
   }
 
+  boolean anyCoversShortTexts() {
+    return replicas().anyMatch(ErasureApi.ReplicaReport::coversShortTexts);
+  }
+
+  /** A replica that is away learns it from its peers. */
+  boolean allCoverShortTexts() {
+    return hasSaved(ErasureApi.Orders.none(layout.streams()))
+        && replicas().allMatch(ErasureApi.ReplicaReport::coversShortTexts);
+  }
+
+  /** Why short texts may not be erased yet, or null. */
+  @Nullable String whoMayNotReadShortTexts() {
+    return Stream.of(
+            keysWithout(logs, ErasureApi.LogReport::readsShortTexts),
+            keysWithout(stores, ErasureApi.StoreReport::readsShortTexts),
+            keysWithout(gateways, ErasureApi.GatewayReport::readsShortTexts),
+            refusals().keySet().stream())
+        .flatMap(nodes -> nodes)
+        .map(node -> layout.nameOf(node) + " is not known to run release 0.9.1 or later")
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static <R> Stream<Integer> keysWithout(Map<Integer, R> reports, Predicate<R> ability) {
+    return reports.entrySet().stream()
+        .filter(it -> !ability.test(it.getValue()))
+        .map(Map.Entry::getKey);
+  }
+
   /** The nodes that gave no answer, with their reasons. */
   Map<Integer, Refused> refusals() {
     Map<Integer, Refused> all = silentHolders();
@@ -158,6 +188,7 @@ final class Survey {
     logs.forEach((node, report) -> {
       for (ErasureApi.ReplicaReport replica : report.replicas()) {
         if (replica.finishedPurge() < orders.purge()
+            || !replica.coversShortTexts()
             || !replica.clean().holds(Place.of(orders.wanted(), replica.partition()))) {
           boolean isStuck = !replica.obstacle().isEmpty();
           waits.add(
@@ -186,7 +217,7 @@ final class Survey {
         Stream.concat(
                 replicas()
                     .filter(replica -> replica.partition() == partition)
-                    .map(ErasureApi.ReplicaReport::clean),
+                    .map(replica -> replica.coversShortTexts() ? replica.clean() : new Place(0, 0)),
                 stores.values().stream().map(store -> Place.of(store.clean(), partition)))
             .toList();
     return !unsearched().isEmpty()

@@ -1,10 +1,10 @@
 package feedshift.log.erase;
 
-import feedshift.core.api.DcState;
 import feedshift.consensus.replica.ReplicatedLog;
 import feedshift.consensus.segment.EditNote;
 import feedshift.consensus.segment.EntryEditor;
 import feedshift.consensus.upkeep.LogEditor;
+import feedshift.core.api.DcState;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.log.partition.DiskReserve;
@@ -13,18 +13,18 @@ import feedshift.log.partition.LogPoint;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.Places;
 import feedshift.log.partition.RecentEntries;
+import feedshift.log.partition.SizedEvents;
 import feedshift.log.recovery.Provenance;
 import feedshift.log.serve.DirectoryKeeper;
-import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
-import feedshift.runtime.SmallFile;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -48,8 +48,6 @@ public final class Eraser {
 
   private static final Duration ROUTINE_REST = Duration.ofSeconds(4);
   private static final Duration RETRY = Duration.ofSeconds(1);
-
-  
 
   private final Partition partition;
   private final Host host;
@@ -97,10 +95,25 @@ public final class Eraser {
   }
 
   /** Safe on any thread. */
-  ErasureApi.PartitionOrders ordersFor(long lineage) {
+  ErasureApi.HeldOrders ordersFor(long lineage) {
     provenance.requireServing();
     DcState.requireLineage(lineage, provenance.lineage());
-    return saved.get();
+    return new ErasureApi.HeldOrders(saved.get(), saved.coverShortTexts());
+  }
+
+  /** See {@link ErasureApi#COVER_SHORT_TEXTS}. It waits for the disk. */
+  void coverShortTexts() {
+    if (provenance.isServing()) {
+      saved.addShortTextsDurably();
+    }
+  }
+
+  /**
+   * New events in a form whose texts can all be erased, once every node can read it. Safe on any
+   * thread.
+   */
+  public SizedEvents makeErasable(SizedEvents events) {
+    return saved.coverShortTexts() ? events.withRoomForErasure() : events;
   }
 
   /** Safe on any thread. */
@@ -124,7 +137,8 @@ public final class Eraser {
     }
     saved.raiseDurably(own, host.wallMillis());
     loop.execute(() -> {
-      if (!isBusy) {
+      // A pass writes forms that every node must be able to read.
+      if (!isBusy && saved.coverShortTexts()) {
         isBusy = true;
         goOn(threads);
       }
@@ -133,30 +147,37 @@ public final class Eraser {
 
   /** It waits for the disk. */
   ErasureApi.ReplicaReport report() {
+
     Progress.Pass whole = Progress.decode(note().content()).whole();
     ErasureApi.PartitionOrders orders = saved.get();
-    if (whole == null || !stillHolds(whole)) {
-      return new ErasureApi.ReplicaReport(partition.number(), orders, 0, Places.START, obstacle);
+    long finishedPurge = 0;
+    Place clean = Places.START;
+    String why = obstacle;
+    if (whole != null && stillHolds(whole)) {
+      if (whole.leftover().isEmpty()) {
+        finishedPurge = whole.goal().purge();
+        clean = whole.goal().horizon();
+      } else if (whole.goal().purge() >= orders.purge()) {
+        why = "texts may be left in " + whole.leftover() + ": delete that, and purge again";
+      }
     }
-    Progress.Goal goal = whole.goal();
-    return whole.leftover().isEmpty()
-        ? new ErasureApi.ReplicaReport(
-            partition.number(), orders, goal.purge(), goal.horizon(), obstacle)
-        : new ErasureApi.ReplicaReport(
-            partition.number(),
-            orders,
-            0,
-            Places.START,
-            goal.purge() < orders.purge()
-                ? obstacle
-                : "texts may be left in " + whole.leftover() + ": delete that, and purge again");
+    return new ErasureApi.ReplicaReport(
+        partition.number(), orders, finishedPurge, clean, why, saved.coverShortTexts());
+  }
+
+  /** What a pass that begins now covers, beside the log's own files. */
+  private List<String> coverage() {
+    List<String> parts = new ArrayList<>(ArchiveScope.of(partition).parts());
+    // The passes of releases up to 0.9.0 left those.
+    parts.add("texts/short");
+    return parts;
   }
 
   /** Whether nothing has come to the node since that the pass should have searched. */
   private boolean stillHolds(Progress.Pass finished) {
     return provenance.isServing()
         && recent.committed().place().holds(finished.goal().horizon())
-        && finished.files().done().containsAll(ArchiveScope.of(partition).parts())
+        && finished.files().done().containsAll(coverage())
         && setAside.firstAfter(finished.files()) == null;
   }
 
@@ -168,8 +189,7 @@ public final class Eraser {
             .thenComposeAsync(
                 goal ->
                     goal != null
-                        ? CompletableFuture.completedFuture(
-                            new Progress.Pass(goal, ArchiveScope.of(partition)))
+                        ? CompletableFuture.completedFuture(new Progress.Pass(goal, coverage()))
                         : step(progress.pass(), threads),
                 loop)
             .whenCompleteAsync((reached, _) -> save(generation, progress, reached), threads)

@@ -42,6 +42,12 @@ public final class ErasureService {
         ErasureApi.LOG,
         (_, orders) -> CompletableFuture.supplyAsync(() -> obey(orders), host.diskReaders()));
     host.serve(
+        ErasureApi.COVER_SHORT_TEXTS,
+        (_, none) ->
+            CompletableFuture.runAsync(
+                    () -> erasers.get().forEach(Eraser::coverShortTexts), host.diskReaders())
+                .thenApply(_ -> none));
+    host.serve(
         ErasureApi.ORDERS,
         (_, query) ->
             CompletableFuture.completedFuture(
@@ -80,7 +86,8 @@ public final class ErasureService {
                 present.stream().map(Eraser::report),
                 leftovers.get().stream().map(ErasureService::reportOf))
             .toList(),
-        working);
+        working,
+        /* readsShortTexts= */ true);
   }
 
   private static ErasureApi.ReplicaReport reportOf(Leftover left) {
@@ -89,9 +96,8 @@ public final class ErasureService {
         SavedOrders.NONE,
         0,
         Places.START,
-        "its seat has moved, and texts may be left in "
-            + left.name()
-            + ": delete that if it stays");
+        "its seat has moved, and texts may be left in " + left.name() + ": delete that if it stays",
+        /* coversShortTexts= */ false);
   }
 
   /** The replicas share one thread, so the node rewrites one local file at a time. */

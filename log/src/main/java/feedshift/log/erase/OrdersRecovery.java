@@ -82,11 +82,14 @@ final class OrdersRecovery {
   }
 
   /** The highest orders of some replicas, and how many of them gave no answer. */
-  private record Heard(PartitionOrders orders, int silent) {
-    static final Heard NOTHING = new Heard(SavedOrders.NONE, 0);
+  private record Heard(PartitionOrders orders, boolean coverShortTexts, int silent) {
+    static final Heard NOTHING = new Heard(SavedOrders.NONE, false, 0);
 
     Heard plus(Heard other) {
-      return new Heard(SavedOrders.max(orders, other.orders), silent + other.silent);
+      return new Heard(
+          SavedOrders.max(orders, other.orders),
+          coverShortTexts || other.coverShortTexts,
+          silent + other.silent);
     }
   }
 
@@ -100,8 +103,8 @@ final class OrdersRecovery {
             ErasureApi.ORDERS,
             new ErasureApi.OrdersQuery(partition.number(), lineage),
             TIMEOUT,
-            orders -> one.complete(new Heard(orders, 0)),
-            _ -> one.complete(new Heard(SavedOrders.NONE, 1)));
+            held -> one.complete(new Heard(held.orders(), held.coverShortTexts(), 0)),
+            _ -> one.complete(new Heard(SavedOrders.NONE, false, 1)));
         all = all.thenCombine(one, Heard::plus);
       }
     }
@@ -121,6 +124,9 @@ final class OrdersRecovery {
 
   /** Returns whether nothing is left to learn. It waits for the disk. */
   private boolean adopt(Heard peers, Heard abroad) {
+    if (peers.coverShortTexts() || abroad.coverShortTexts()) {
+      saved.addShortTextsDurably();
+    }
     boolean isCarrying = setAside.areInUse();
     if (DcState.isOfRefill(provenance.lineage()) && (isCarrying || saved.get().purge() == 0)) {
       followsRefill = true;
@@ -140,7 +146,8 @@ final class OrdersRecovery {
       return false;
     }
     saved.raiseDurably(orders, partition.host().wallMillis());
-    boolean hasAllOfTheRefill = !(followsRefill && isCarrying) && abroad.silent() <= Layout.RAFT_REPLICAS / 2;
+    boolean hasAllOfTheRefill =
+        !(followsRefill && isCarrying) && abroad.silent() <= Layout.RAFT_REPLICAS / 2;
     if (hasAllOfTheRefill) {
       followsRefill = false;
     }

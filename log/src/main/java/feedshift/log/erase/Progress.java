@@ -1,11 +1,11 @@
 package feedshift.log.erase;
 
-import java.util.List;
 import feedshift.consensus.segment.ArchiveEdits;
 import feedshift.core.api.LogApi.Place;
 import feedshift.runtime.Codec;
 import feedshift.runtime.SmallFile;
 import feedshift.runtime.archive.Archive;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +54,8 @@ public record Progress(@Nullable Pass pass, long searchedAt, @Nullable Pass whol
       Archive.@Nullable Copy object,
       SetAsideFiles.Cursor files,
       String leftover) {
-    Pass(Goal goal, ArchiveScope scope) {
-      this(goal, Stage.LOCAL, 1, null, new SetAsideFiles.Cursor(scope.parts(), "", ""), "");
+    Pass(Goal goal, List<String> coverage) {
+      this(goal, Stage.LOCAL, 1, null, new SetAsideFiles.Cursor(coverage, "", ""), "");
     }
 
     /** Without the parts of the archive that it is about to pass over. */

@@ -22,7 +22,7 @@ public final class SetAsideFiles {
   /**
    * How far a pass has come.
    *
-   * @param done names in the data folder, and the parts of the pass's {@link ArchiveScope}
+   * @param done names in the data folder, and names with a slash for what else the pass covers
    * @param folder the old log that is under way, or empty
    * @param file the last of its files that is done
    */

@@ -84,7 +84,7 @@ public final class StoreEraser {
     long[] nothing = new long[wanted.length];
     if (cut < 0) {
       return CompletableFuture.completedFuture(
-          new ErasureApi.StoreReport(cut, nothing, "it has yet to hear from control"));
+          report(cut, nothing, "it has yet to hear from control"));
     }
     List<Copy> rowCopies = rowCopies();
     boolean isOrdered = node.role() == Role.ROW && orders.lineage() == copies.lineage();
@@ -101,13 +101,16 @@ public final class StoreEraser {
               keepToPeriod(orders.horizon(), clean);
             }
             String why = obstacle;
-            return new ErasureApi.StoreReport(
-                cut, clean, why.isEmpty() ? cleanFiles.obstacle() : why);
+            return report(cut, clean, why.isEmpty() ? cleanFiles.obstacle() : why);
           } catch (UncheckedIOException | CancellationException e) {
-            return new ErasureApi.StoreReport(cut, nothing, String.valueOf(e.getMessage()));
+            return report(cut, nothing, String.valueOf(e.getMessage()));
           }
         },
         host.diskReaders());
+  }
+
+  private static ErasureApi.StoreReport report(long cut, long[] clean, String obstacle) {
+    return new ErasureApi.StoreReport(cut, clean, obstacle, /* readsShortTexts= */ true);
   }
 
   /** Steps do this as they go, but a copy that gets no events would keep such files for ever. */

@@ -3,6 +3,7 @@
 Right: every node becomes ready, and fresh writes and reads go on. Control: the first copy has all objects.
 """
 
+import glob
 import signal
 import subprocess
 import time
@@ -33,14 +34,15 @@ def body(bin, control):
         c.spread()
         for name in c.names():
             c.stop(name, how=signal.SIGTERM)
+            (own,) = glob.glob("cluster-*/" + name, root_dir=c.archive)
+            subprocess.run(["cp", "-a", "--parents", own, c.archive + "-new"], cwd=c.archive, check=True)
             c.start(name)
             if not until(lambda: not unready(), 20):
                 break
         late, wrote, read = unready(), c.call("e1", "POST", "/v1/events", [checkin(5, 1)]), posts(c, "e1", 5)
         say(*("\n" + c.log(name)[-500:] for name in late))
-        copy()
         until(lambda: not unready(), 10)
-        return not late and wrote[0] == read[0] == 200, "not ready: %s; write %s; read %s; after the second copy: %s" % (
+        return not late and wrote[0] == read[0] == 200, "not ready: %s; write %s; read %s; 10 s later: %s" % (
             late,
             brief(wrote),
             brief(read),

@@ -276,6 +276,8 @@ class ErasureProceduresTest {
     Purges.purge(run.cluster, run.app, EAST);
     int newcomer = run.cluster.nodes(EAST, Role.LOG)[3];
     String folder = "/" + run.cluster.name(newcomer) + "/log-";
+    // Without these calls the newcomer copies the log, but never asks for the seat.
+    run.world.setLoss((_, _, method) -> method.equals("log.seats"));
     run.planSeats(0, 1, 3);
     run.world.runUntil(
         () -> run.cluster.archive.keys().stream().filter(key -> key.contains(folder)).count() > 2,

@@ -374,4 +374,16 @@ class ErasureProceduresTest {
     Purges.await(run.cluster, run.app, EAST);
     assertThat(run.filesWith("PIN")).noneMatch(file -> file.startsWith("east"));
   }
+
+  @Test
+  void anEditWaitsEvenIfItsPostNeverCameOrIsErasedAlready() {
+    Run run = Run.start();
+    run.app.save(EAST, run.app.edit(CROWD, 3, 1, Purges.text(1)), run.app.delete(CROWD, 2, 1));
+    assertThat(run.waiting(CROWD)).isOne();
+    run.purgeAndSearch(EAST);
+    assertThat(run.waiting(CROWD)).isZero();
+
+    run.app.save(EAST, run.app.edit(CROWD, 4, 1, Purges.text(2)));
+    assertThat(run.waiting(CROWD)).isOne();
+  }
 }

@@ -320,16 +320,18 @@ class ErasureProceduresTest {
     Run run = Run.start();
     run.seconds(2);
     String longIds =
-        "{'actor':%1$d,'id':%1$d,'restaurant':%1$d,'time':1700000000000,'type':'checkin','text':'PIN3'}";
+        "{'actor':%1$d,'id':%1$d,'restaurant':%1$d,'time':1700000000000,'type':'checkin','text':'PIN3'}"
+            .formatted(Long.MAX_VALUE);
     String itsDelete =
-        "{'actor':%1$d,'id':1,'time':1700000000001,'type':'delete','post':{'author':%1$d,'id':%1$d}}";
+        "{'actor':%1$d,'id':1,'time':1700000000001,'type':'delete','post':{'author':%1$d,'id':%1$d}}"
+            .formatted(Long.MAX_VALUE);
     List<String> events =
         List.of(
             run.app.review(CROWD, 1, "PIN1"),
             run.app.edit(CROWD, 3, 1, "PIN2"),
             run.app.delete(CROWD, 2, 1),
-            longIds.formatted(Long.MAX_VALUE).replace('\'', '"'),
-            itsDelete.formatted(Long.MAX_VALUE).replace('\'', '"'));
+            longIds.replace('\'', '"'),
+            itsDelete.replace('\'', '"'));
     run.app.save(EAST, events);
     assertThat(run.filesWith("PIN")).isNotEmpty();
 

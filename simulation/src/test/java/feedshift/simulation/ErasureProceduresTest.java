@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.DcApi;
 import feedshift.core.api.ErasureApi;
+import feedshift.core.config.ArchiveConfig;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -77,9 +81,63 @@ class ErasureProceduresTest {
       return app.answer(dc, new Http.Call("GET", "/v1/admin/" + path, "admin", null, new byte[0]));
     }
 
+    void abandonTheWest() {
+      cluster.kill(cluster.nodes(WEST));
+      seconds(12);
+      cluster.askControl(EAST, DcApi.ABANDON_PEER);
+      seconds(2);
+    }
+
+    void refillTheWest() {
+      cluster.start(cluster.nodes(WEST));
+      cluster.refill(WEST);
+      cluster.awaitReady(Duration.ofSeconds(90));
+    }
+
+    /** Takes ranks among the east's log nodes, of which the last three are spares. */
+    Reseating planSeats(int... ranks) {
+      Reseating seats = new Reseating(cluster);
+      seats.useOnly(
+          EAST, Arrays.stream(ranks).map(rank -> cluster.nodes(EAST, Role.LOG)[rank]).toArray());
+      return seats;
+    }
+
+    void postIntoTheArchive() {
+      for (int n = 0; n < POSTS; n++) {
+        app.save(EAST, app.review(CROWD + n, 1, Purges.text(n).repeat(100)));
+      }
+      seconds(3);
+      assertThat(Purges.search(cluster, EAST).get(0)).anyMatch(file -> file.contains(".log."));
+    }
+
+    List<String> filesWith(String text) {
+      return Arrays.stream(cluster.all())
+          .boxed()
+          .flatMap(node ->
+              world.disk(node).files().stream()
+                  .filter(file ->
+                      new String(world.disk(node).content(file), StandardCharsets.ISO_8859_1)
+                          .contains(text))
+                  .map(file -> cluster.name(node) + "/" + file))
+          .toList();
+    }
+
+    long waiting(long user) {
+      return admin(EAST, "erasures/" + user).json().required("waiting").asLong();
+    }
+
     void seconds(int seconds) {
       world.runFor(Duration.ofSeconds(seconds));
     }
+  }
+
+  private static ClusterConfig withSpares(ClusterConfig config) {
+    return Reseating.withSpares(config, FOUR_ROW_NODES, 3);
+  }
+
+  private static ClusterConfig withArchive(ClusterConfig config) {
+    ArchiveConfig archive = ArchiveConfig.inFolder(0, "/archive");
+    return config.withLog(100L, new ArchiveConfig.PerDc(archive, archive));
   }
 
   @Test
@@ -140,5 +198,194 @@ class ErasureProceduresTest {
     assertThat(run.admin(EAST, "purge").text()).contains("rows/copy-of-a-file", "\"stuck\":true");
     run.world.disk(node).folder("rows").delete("copy-of-a-file");
     Purges.await(run.cluster, run.app, EAST);
+  }
+
+  @Test
+  void theDeletesOfAnAbandonedSideCount() {
+    Run run = Run.start();
+    run.post(WEST);
+    run.delete(WEST);
+    run.seconds(1);
+    run.abandonTheWest();
+
+    run.purgeAndSearch(EAST);
+  }
+
+  @Test
+  void anOrderForEventsThatTheAbandonedSideNeverShowedEnds() {
+    Run run = Run.start();
+    run.post(WEST);
+    run.cluster.kill(run.cluster.nodes(WEST, Role.CONTROL));
+    run.delete(WEST);
+    run.app.answer(EAST, Purges.START);
+    run.abandonTheWest();
+
+    run.purgeAndSearch(EAST);
+  }
+
+  @Test
+  void aRefillBringsNoErasedTextBack() {
+    Run run = Run.start();
+    run.post(EAST);
+    run.delete(EAST);
+    run.purgeAndSearch(EAST);
+    run.cluster.kill(run.cluster.nodes(WEST));
+    Arrays.stream(run.cluster.nodes(WEST)).forEach(node -> run.world.disk(node).wipe());
+
+    run.refillTheWest();
+
+    run.assertNoText(WEST);
+    Purges.await(run.cluster, run.app, WEST);
+  }
+
+  @Test
+  void anOrderOutlivesARefill() {
+    Run run = Run.start();
+    run.post(WEST);
+    run.delete(WEST);
+    run.app.answer(WEST, Purges.START);
+    run.abandonTheWest();
+
+    run.refillTheWest();
+
+    assertThat(run.admin(WEST, "purge").text()).doesNotContain("none");
+    Purges.await(run.cluster, run.app, WEST);
+    run.assertNoText(WEST);
+  }
+
+  @Test
+  void theOrdersMoveWithTheSeats() {
+    Run run = Run.start(ErasureProceduresTest::withSpares);
+    run.post(EAST);
+    run.delete(EAST);
+    run.app.answer(EAST, Purges.START);
+    run.cluster.kill(run.cluster.nodes(EAST, Role.GATEWAY));
+    run.cluster.start(run.cluster.all());
+
+    run.planSeats(3, 4, 5).finish();
+
+    assertThat(run.admin(EAST, "purge").text()).doesNotContain("none");
+    Purges.await(run.cluster, run.app, EAST);
+    run.assertNoText(EAST);
+  }
+
+  @Test
+  void theObjectsOfALogNodeWhoseAdditionIsCalledOffAreErased() {
+    Run run = Run.start(config -> withSpares(withArchive(config)));
+    run.postIntoTheArchive();
+    Purges.purge(run.cluster, run.app, EAST);
+    int newcomer = run.cluster.nodes(EAST, Role.LOG)[3];
+    String folder = "/" + run.cluster.name(newcomer) + "/log-";
+    // Without these calls the newcomer copies the log, but never asks for the seat.
+    run.world.setLoss((_, _, method) -> method.equals("log.seats"));
+    run.planSeats(0, 1, 3);
+    run.world.runUntil(
+        () -> run.cluster.archive.keys().stream().filter(key -> key.contains(folder)).count() > 2,
+        Duration.ofSeconds(30));
+    run.cluster.kill(newcomer);
+    assertThat(Purges.search(run.cluster, EAST).toString()).contains(folder);
+    run.world.disk(newcomer).wipe();
+    run.delete(EAST);
+    run.app.answer(EAST, Purges.START);
+    run.seconds(20);
+
+    run.planSeats(0, 1, 2);
+
+    Purges.await(run.cluster, run.app, EAST);
+    run.assertNoText(EAST);
+  }
+
+  @Test
+  void aMovedArchiveIsSearchedAgain() {
+    Run run = Run.start(ErasureProceduresTest::withArchive);
+    run.postIntoTheArchive();
+    Map<String, byte[]> copied = new HashMap<>();
+    run.cluster.archive.keys().forEach(key -> copied.put(key, run.cluster.archive.object(key)));
+    run.delete(EAST);
+    run.purgeAndSearch(EAST);
+
+    run.cluster.archive.moveTo("second", copied);
+    for (int node : run.cluster.nodes(EAST, Role.LOG)) {
+      run.cluster.kill(node);
+      run.cluster.start(node);
+      run.cluster.awaitReady(Duration.ofSeconds(30));
+    }
+
+    Purges.await(run.cluster, run.app, EAST);
+    run.assertNoText(EAST);
+  }
+
+  @Test
+  void aShortTextGoesOnceAllNodesCanReadItsErasedForm() {
+    Run run = Run.start();
+    run.seconds(2);
+    String longIds =
+        "{'actor':%1$d,'id':%1$d,'restaurant':%1$d,'time':1700000000000,'type':'checkin','text':'PIN3'}"
+            .formatted(Long.MAX_VALUE);
+    String itsDelete =
+        "{'actor':%1$d,'id':1,'time':1700000000001,'type':'delete','post':{'author':%1$d,'id':%1$d}}"
+            .formatted(Long.MAX_VALUE);
+    List<String> events =
+        List.of(
+            run.app.review(CROWD, 1, "PIN1"),
+            run.app.edit(CROWD, 3, 1, "PIN2"),
+            run.app.delete(CROWD, 2, 1),
+            longIds.replace('\'', '"'),
+            itsDelete.replace('\'', '"'));
+    run.app.save(EAST, events);
+    assertThat(run.filesWith("PIN")).isNotEmpty();
+
+    Arrays.stream(Dc.values()).forEach(dc -> Purges.purge(run.cluster, run.app, dc));
+
+    assertThat(run.filesWith("PIN")).isEmpty();
+    // The identities and the row store are then made from erased events.
+    for (int node : run.cluster.nodes(EAST, Role.LOG)) {
+      run.cluster.kill(node);
+      run.world.disk(node).wipe();
+      run.cluster.start(node);
+      run.cluster.awaitReady(Duration.ofSeconds(30));
+    }
+    run.operator.reach("start", "moved");
+    assertThat(run.app.answer(EAST, App.write(events)).json().get("duplicates").asInt())
+        .isEqualTo(events.size());
+    assertThat(run.admin(EAST, "export").text()).contains("erased").doesNotContain("PIN");
+  }
+
+  @Test
+  void noShortTextIsErasedAndNoPurgeIsDoneWhileANodeMayBeOfAnEarlierRelease() {
+    Run run = Run.start();
+    run.postIntoRowFiles();
+    int silent = run.cluster.nodes(WEST, Role.ROW)[0];
+    int[] logs = run.cluster.nodes(EAST, Role.LOG);
+    run.cluster.kill(silent);
+    run.cluster.kill(logs);
+    for (int node : logs) {
+      List.of("log-0", "log-1")
+          .forEach(
+              log -> run.world.disk(node).folder(log).folder("raft").delete("erases-short-texts"));
+    }
+    run.cluster.start(logs);
+    run.app.save(EAST, run.app.review(CROWD, 5, "PIN1"), run.app.delete(CROWD, 6, 5));
+    run.app.answer(EAST, Purges.START);
+    run.seconds(15);
+
+    assertThat(run.admin(EAST, "purge").text())
+        .contains("running", "west-row-0 is not known to run release 0.9.1");
+    assertThat(run.filesWith("PIN")).anyMatch(file -> file.startsWith("east-log"));
+    run.cluster.start(silent);
+    Purges.await(run.cluster, run.app, EAST);
+    assertThat(run.filesWith("PIN")).noneMatch(file -> file.startsWith("east"));
+  }
+
+  @Test
+  void anEditWaitsEvenIfItsPostNeverCameOrIsErasedAlready() {
+    Run run = Run.start();
+    run.app.save(EAST, run.app.edit(CROWD, 3, 1, Purges.text(1)), run.app.delete(CROWD, 2, 1));
+    assertThat(run.waiting(CROWD)).isOne();
+    run.purgeAndSearch(EAST);
+    assertThat(run.waiting(CROWD)).isZero();
+
+    run.app.save(EAST, run.app.edit(CROWD, 4, 1, Purges.text(2)));
+    assertThat(run.waiting(CROWD)).isOne();
   }
 }

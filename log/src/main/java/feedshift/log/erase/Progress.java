@@ -5,6 +5,7 @@ import feedshift.core.api.LogApi.Place;
 import feedshift.runtime.Codec;
 import feedshift.runtime.SmallFile;
 import feedshift.runtime.archive.Archive;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +54,20 @@ public record Progress(@Nullable Pass pass, long searchedAt, @Nullable Pass whol
       Archive.@Nullable Copy object,
       SetAsideFiles.Cursor files,
       String leftover) {
-    Pass(Goal goal) {
-      this(goal, Stage.LOCAL, 1, null, SetAsideFiles.Cursor.START, "");
+    Pass(Goal goal, List<String> coverage) {
+      this(goal, Stage.LOCAL, 1, null, new SetAsideFiles.Cursor(coverage, "", ""), "");
+    }
+
+    /** Without the parts of the archive that it is about to pass over. */
+    Pass within(ArchiveScope scope) {
+      List<String> done = files.done().stream().filter(name -> !scope.hasLost(name)).toList();
+      return new Pass(
+          goal,
+          stage,
+          nextIndex,
+          object,
+          new SetAsideFiles.Cursor(done, files.folder(), files.file()),
+          leftover);
     }
 
     Pass at(long index) {

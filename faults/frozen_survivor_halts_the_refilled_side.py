@@ -7,12 +7,28 @@ With `control`, it is restarted instead.
 """
 
 import os
+import re
 import shutil
 import signal
+import subprocess
 import time
 
 from fs import Cluster, checkin, launcher, until
 from loss_lib import CONTROL, SMALL, WEST, detail, folder, need, run, say, start, tail
+from reports_lib import enter_private_network
+
+
+def nft(rules):
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def drop_packets(sender, receivers):
+    """Drops what one process sends on its present connections to some others."""
+    sockets = subprocess.run(["ss", "-Htnp", "state", "established"], capture_output=True, text=True, check=True).stdout
+    owners = {(own, other): int(pid) for own, other, pid in re.findall(r":(\d+) +\S+:(\d+) .*pid=(\d+)", sockets)}
+    links = ["%s . %s" % (own, other) for (own, other), pid in owners.items() if pid == sender and owners.get((other, own)) in receivers]
+    need(links, "the leader has no connection to its peers")
+    nft("table inet frozen { chain cut { type filter hook input priority 0; tcp sport . tcp dport { %s } drop; }; }" % ", ".join(links))
 
 
 def main():
@@ -26,8 +42,9 @@ def main():
         peers = [c.node(name)["pid"] for name in c.names("east", "log")[1:]]
         c.save([checkin(1, 21)], WEST)
         time.sleep(0.4)
+        drop_packets(pid, peers)
         [os.kill(peer, signal.SIGSTOP) for peer in peers]
-        for id in range(22, 27):  # the leader pulls all five, but sends only two entries to its peers
+        for id in range(22, 27):  # the leader pulls all five, and none reaches its peers
             began = time.time()
             c.post([checkin(1, id)], WEST)
             time.sleep(max(0, began + 0.08 - time.time()))
@@ -46,6 +63,7 @@ def main():
         kept = need(until(lambda: c.checkins(7, WEST), 10), "the west does not serve")
         say("the refill has kept", kept, "of 26")
         need(kept < 26, "the east had all events")
+        nft("delete table inet frozen")
         c.save([checkin(2, id) for id in range(1, 11)], WEST)
         need(until(lambda: c.checkins() == kept + 10, 20), "the east does not show the new events")
         if CONTROL:
@@ -62,4 +80,5 @@ def main():
     return "has stopped" not in detail(answer), "the west answers " + detail(answer)[:300]
 
 
+enter_private_network()
 run(main)

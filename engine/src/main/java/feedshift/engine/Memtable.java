@@ -77,7 +77,7 @@ final class Memtable {
       for (; cell < stretch.to() && count < hashes.length; count++) {
         long row = run.row(cell);
         starts[count] = cell;
-        hashes[count] = Filter.hash(table, row, run.column(cell));
+        hashes[count] = table.slotHash(row, run.column(cell));
         do {
           cell++;
         } while (sum == null && cell < stretch.to() && run.row(cell) == row);

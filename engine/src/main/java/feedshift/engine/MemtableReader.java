@@ -86,7 +86,7 @@ final class MemtableReader {
   }
 
   private int newestPart(long row) {
-    return index.recordIn(index.find(row, 0, Filter.hash(index.table, row, 0)), end);
+    return index.recordIn(index.find(row, 0, index.table.slotHash(row, 0)), end);
   }
 
   private RowParts parts() {

@@ -52,7 +52,7 @@ public final class Outlines {
   public void find(long[] wanted, int count) {
     for (int i = 0; i < count; i++) {
       rows[i] = wanted[i];
-      hashes[i] = Filter.hash(table, wanted[i], 0);
+      hashes[i] = table.slotHash(wanted[i], 0);
     }
     for (int run = 0; run < indexes.length; run++) {
       findIn(run, count);

@@ -11,6 +11,11 @@ import java.util.List;
  * @param readByRow true if reads scan a row, false if they name a cell; filters hold that key
  */
 public record Table(int id, String name, boolean readByRow, Merger merger) {
+  /** A key's hash for the indexes in memory. The stored filters have {@link Filter#hash}. */
+  long slotHash(long row, long column) {
+    return SecretHash.of(row, readByRow ? 0 : column);
+  }
+
   /** Adds up runs. It is associative, since compaction may merge any neighbouring runs. */
   public sealed interface Merger {}
 

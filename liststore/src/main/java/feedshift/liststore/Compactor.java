@@ -1,7 +1,8 @@
 package feedshift.liststore;
 
+import feedshift.engine.SecretHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenCustomHashSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -47,7 +48,7 @@ final class Compactor {
   private final Blocks blocks;
   private final Allocator allocator;
   private final Index[] tables;
-  private final LongLinkedOpenHashSet[] marked;
+  private final LongLinkedOpenCustomHashSet[] marked;
   private final Appender appender;
 
   /** Where the sweep for void entries stands. It is over at the end of the tables. */
@@ -68,9 +69,9 @@ final class Compactor {
     this.tables = tables;
     allocator = blocks.allocator;
     marked =
-        Stream.generate(() -> new LongLinkedOpenHashSet(0))
+        Stream.generate(() -> new LongLinkedOpenCustomHashSet(0, SecretHash.IDS))
             .limit(tables.length)
-            .toArray(LongLinkedOpenHashSet[]::new);
+            .toArray(LongLinkedOpenCustomHashSet[]::new);
     appender = new Appender(blocks, tables, this::mark);
     sweptTables = tables.length;
   }
@@ -98,7 +99,7 @@ final class Compactor {
         && !isSweepDue
         && !hasVoids(true)
         && !hasGaps(true)
-        && Stream.of(marked).allMatch(LongLinkedOpenHashSet::isEmpty);
+        && Stream.of(marked).allMatch(LongLinkedOpenCustomHashSet::isEmpty);
   }
 
   void work(boolean isIdle) {
@@ -144,7 +145,7 @@ final class Compactor {
 
   private void joinMarked() {
     for (Index feeds : tables) {
-      LongLinkedOpenHashSet rows = marked[feeds.table.id()];
+      LongLinkedOpenCustomHashSet rows = marked[feeds.table.id()];
       while (credit > 0 && !rows.isEmpty()) {
         long row = rows.removeFirstLong();
         join(feeds, newest(feeds, row), true);

@@ -83,7 +83,7 @@ final class Contents {
     if (!table.read(item)) {
       // A key is in the filter before it is in the table, so this holds during any write.
       VarHandle.acquireFence();
-      if (!from.hasAllKeys() || filter.mayHave(item.hash)) {
+      if (!from.hasAllKeys() || filter.mayHave(item.filterHash())) {
         return false;
       }
       item.clear();
@@ -103,7 +103,7 @@ final class Contents {
 
   /** Whether the item's value is known at the window's base, or from some later cut on. */
   boolean knows(Item item) {
-    return (hasAllKeys && !filter.mayHave(item.hash))
+    return (hasAllKeys && !filter.mayHave(item.filterHash()))
         || table.find(item.key, item.post, item.hash) >= 0;
   }
 
@@ -228,7 +228,7 @@ final class Contents {
         hashes[i] = step.hash(first + i);
       }
       for (int i = 0; i < count; i++) {
-        touched += filter.touch(hashes[i]);
+        touched += filter.touch(step.filterHash(first + i));
       }
       touched += table.touch(hashes, count);
       for (int i = 0; i < count; i++) {
@@ -241,11 +241,11 @@ final class Contents {
   private void foldChange(long fromCut, long now) {
     long at = table.find(change.key, change.post, change.hash);
     if (at < 0) {
-      if (hasAllKeys && !filter.mayHave(change.hash)) {
+      if (hasAllKeys && !filter.mayHave(change.filterHash())) {
         enter(change);
       } else {
         isDirty = true;
-        filter.add(change.hash);
+        filter.add(change.filterHash());
       }
     } else if (table.since(at) > fromCut) {
       // It entered at a later cut, so it has this change already.
@@ -267,7 +267,7 @@ final class Contents {
 
   private void enter(Item item) {
     isDirty = true;
-    filter.add(item.hash);
+    filter.add(item.filterHash());
     long now = nowSeconds();
     long rank = rankOf(item, now);
     if (!table.isTooOld(rank) || rank > now - RECENT_SECONDS) {

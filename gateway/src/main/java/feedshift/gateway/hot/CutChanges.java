@@ -78,6 +78,10 @@ final class CutChanges {
     return (long) states.length * BYTES_PER_ENTRY + stateBytes;
   }
 
+  long filterHash(int entry) {
+    return Item.filterHash(entries[WIDTH * entry], entries[WIDTH * entry + POST]);
+  }
+
   long hash(int entry) {
     return Item.hash(entries[WIDTH * entry], entries[WIDTH * entry + POST]);
   }

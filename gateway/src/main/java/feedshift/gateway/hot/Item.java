@@ -2,6 +2,7 @@ package feedshift.gateway.hot;
 
 import feedshift.core.event.Counters.Subject;
 import feedshift.core.event.PostState;
+import feedshift.engine.SecretHash;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
@@ -41,7 +42,16 @@ final class Item {
   }
 
   static long hash(long key, long post) {
+    return SecretHash.of(key, post);
+  }
+
+  /** A gateway copies a sibling's {@link KeyFilter}, so this one is the same on all. */
+  static long filterHash(long key, long post) {
     return Bytes.mix(key, post);
+  }
+
+  long filterHash() {
+    return filterHash(key, post);
   }
 
   /** Names another key, with the value that it has before any event. */

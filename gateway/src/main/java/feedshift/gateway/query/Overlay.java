@@ -15,10 +15,10 @@ import feedshift.core.feed.FeedEntries;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.FeedKind;
 import feedshift.core.feed.RestaurantTag;
+import feedshift.engine.SecretHash;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -131,7 +131,7 @@ public final class Overlay {
     if (events.isEmpty()) {
       return false;
     }
-    LongSet unfollowed = new LongOpenHashSet();
+    LongSet unfollowed = SecretHash.newSet();
     for (StoreApi.OwnFollow follow : followsIn(page)) {
       if (FollowState.follows(follow.stamp())) {
         return true;

@@ -5,12 +5,13 @@ import feedshift.core.config.View;
 import feedshift.core.event.Counters.Subject;
 import feedshift.core.event.Event;
 import feedshift.core.event.PostState;
+import feedshift.engine.SecretHash;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Response;
 import feedshift.views.optional.Graph;
 import feedshift.views.optional.PostTotals;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenCustomHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,7 +88,7 @@ public final class TotalsAnswer implements Answer {
 
   @Override
   public Response toResponse(JsonOut json) {
-    Long2LongMap newFollowers = new Long2LongOpenHashMap();
+    Long2LongMap newFollowers = new Long2LongOpenCustomHashMap(SecretHash.IDS);
     ownFollows.forEach((cell, own) ->
         newFollowers.put(own.followee(), read.switchAt(cell, Graph.NO_OWNER, own).change()));
     int cell = 0;

@@ -8,6 +8,7 @@ import feedshift.core.event.Counters;
 import feedshift.core.event.EventType;
 import feedshift.core.event.EventView;
 import feedshift.core.flow.Window;
+import feedshift.engine.SecretHash;
 import feedshift.gateway.parse.EventBatch;
 import feedshift.gateway.routing.Countdown;
 import feedshift.gateway.routing.Route;
@@ -15,7 +16,6 @@ import feedshift.gateway.routing.StoreRoutes;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Loop;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,7 +100,7 @@ final class FanOutSampler {
     }
     long[] entries = new long[Load.COUNT];
     int[] answered = new int[Load.COUNT];
-    LongSet popular = new LongOpenHashSet();
+    LongSet popular = SecretHash.newSet();
     Runnable ended =
         new Countdown(
             byRoute.size() + 1,

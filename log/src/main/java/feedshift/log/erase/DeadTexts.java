@@ -6,12 +6,12 @@ import feedshift.core.config.Dc;
 import feedshift.core.event.ErasedText;
 import feedshift.core.event.EventView;
 import feedshift.core.event.PostState;
+import feedshift.engine.SecretHash;
 import feedshift.log.partition.LogEntry;
 import feedshift.log.partition.Places;
 import feedshift.log.serve.DirectoryKeeper;
 import feedshift.runtime.Host;
 import feedshift.views.directory.PostRecord;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
@@ -60,7 +60,7 @@ final class DeadTexts {
     return directory.read(
         horizon,
         posts -> {
-          LongSet ids = new LongOpenHashSet();
+          LongSet ids = SecretHash.newSet();
           for (Dc stream : Dc.values()) {
             for (List<PostRecord> siblings : posts.siblings(stream, from, to).values()) {
               if (PostRecord.isDeleted(siblings, siblings.getFirst().id(), horizon)) {

@@ -1,9 +1,9 @@
 package feedshift.log.identity;
 
 import feedshift.engine.CellSink;
+import feedshift.engine.SecretHash;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
-import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -104,7 +104,7 @@ public final class IdentityTable {
   }
 
   private int firstSlot(long actor, long id) {
-    return (int) Bytes.mix(actor, id) & (slots.length - 1);
+    return (int) SecretHash.of(actor, id) & (slots.length - 1);
   }
 
   private int nextSlot(int slot) {

@@ -1,5 +1,6 @@
 package feedshift.views.changes;
 
+import feedshift.engine.SecretHash;
 import feedshift.core.api.LogApi.Place;
 import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -26,6 +27,8 @@ public final class NewestPostsCache {
   private record Known(Place since, long[] posts) {}
 
   private final long maxBytes;
+
+  /** The key is the author's {@link SecretHash}, which no two authors share. */
   private final Long2ObjectLinkedOpenHashMap<Known> byAuthor = new Long2ObjectLinkedOpenHashMap<>();
 
   /** By a hash of the author, a place that holds all of their posts and deletes so far. */
@@ -47,7 +50,7 @@ public final class NewestPostsCache {
       int slot = slotOf(author);
       // A directory that is being rebuilt takes in earlier stretches again.
       lastChanges[slot] = lastChanges[slot].holds(end) ? lastChanges[slot] : end;
-      bytes -= weight(byAuthor.remove(author));
+      bytes -= weight(byAuthor.remove(SecretHash.of(author)));
     }
   }
 
@@ -55,7 +58,7 @@ public final class NewestPostsCache {
   synchronized long[] @Nullable [] get(long[] authors, Place place) {
     long[] @Nullable [] found = new long[authors.length][];
     for (int i = 0; i < authors.length; i++) {
-      Known known = byAuthor.get(authors[i]);
+      Known known = byAuthor.get(SecretHash.of(authors[i]));
       found[i] = known != null && place.holds(known.since) ? known.posts : null;
     }
     return found;
@@ -67,7 +70,7 @@ public final class NewestPostsCache {
       return;
     }
     Known known = new Known(place, posts);
-    bytes += weight(known) - weight(byAuthor.put(author, known));
+    bytes += weight(known) - weight(byAuthor.put(SecretHash.of(author), known));
     while (bytes > maxBytes) {
       bytes -= weight(byAuthor.removeFirst());
     }

@@ -69,13 +69,27 @@ public final class PostTotals implements Part {
     long identity = Bytes.mix(author, PostState.postId(event));
     if (event.type().isPost()) {
       int bits = event.rating() << RATING_SHIFT | (event.type().ordinal() + 1);
-      write(Subject.USER, author, identity, event.contentHash(), bits, out);
-      write(Subject.RESTAURANT, event.subject(), identity, event.contentHash(), bits, out);
+      writeBoth(author, event.subject(), identity, event.contentHash(), bits, out);
     }
     for (PostRecord post : out.hiddenPosts(event)) {
-      write(Subject.USER, author, identity, post.contentHash(), HIDDEN, out);
-      write(Subject.RESTAURANT, post.restaurant(), identity, post.contentHash(), HIDDEN, out);
+      writeBoth(author, post.restaurant(), identity, post.contentHash(), HIDDEN, out);
     }
+  }
+
+  private void writeBoth(
+      long author, long restaurant, long identity, long content, int bits, ViewChanges out) {
+    write(Subject.USER, author, identity, content, bits, out);
+    // The two cells have the same column, and a restaurant's id can be chosen to give the same row.
+    long taken = rowOf(Subject.USER.ordinal(), author, identity);
+    long other = identity;
+    while (rowOf(Subject.RESTAURANT.ordinal(), restaurant, other) == taken) {
+      other++;
+    }
+    write(Subject.RESTAURANT, restaurant, other, content, bits, out);
+  }
+
+  private static long rowOf(int kind, long subject, long identity) {
+    return Bytes.mix(Bytes.mix(subject, kind), identity) >>> 1;
   }
 
   private void write(
@@ -112,9 +126,8 @@ public final class PostTotals implements Part {
     public void add(ByteReader in) {
       int kind = in.getByte();
       long subject = in.getLong();
-      long row = Bytes.mix(Bytes.mix(subject, kind), in.getLong());
       changes
-          .add(row >>> 1, in.getLong() >>> 1)
+          .add(rowOf(kind, subject, in.getLong()), in.getLong() >>> 1)
           .set(SUBJECT, subject)
           .set(KIND, kind)
           .set(FACTS, in.getByte());

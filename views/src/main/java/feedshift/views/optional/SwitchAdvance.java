@@ -89,10 +89,11 @@ final class SwitchAdvance implements Part.Advance {
     long row = batch.get(from, 0);
     long user = batch.get(from, 1);
     cell.clear();
+    Switches.StateWalk states = new Switches.StateWalk(stored);
     for (int change = from; change < to; change++) {
       long owner = batch.get(change, OWNER);
       long stamp = batch.get(change, STAMP);
-      StoreApi.Follows former = Switches.stateIn(stored, owner);
+      StoreApi.Follows former = states.stateOf(owner);
       if (FollowState.beats(stamp, batch.get(change, ID), former.stamp(), former.id())) {
         FollowState.write(stamp, batch.get(change, ID), cell.putVarLong(owner));
         if (stamp != former.stamp()) {

@@ -11,6 +11,7 @@ import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
+import feedshift.views.digest.SharedCells;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.FeedTables;
 import feedshift.views.feeds.KnownStretches;
@@ -34,7 +35,11 @@ public final class Switches implements Part {
   Switches(int firstId, String name) {
     tables =
         List.of(
-            new Table(firstId, name + "_states", false, (Table.CellMerger) Switches::mergeStates),
+            new Table(
+                firstId,
+                name + "_states",
+                false,
+                new SharedCells(Switches::mergeStates, Switches::skipState)),
             new Table(firstId + 1, name, true, FeedTables.HOME.merger()),
             new Table(firstId + 2, name + "_counts", false, (Table.CellMerger) SumCell::merge));
   }
@@ -94,17 +99,39 @@ public final class Switches implements Part {
 
   /** One owner's deciding event in a cell of {@link #states}. The reader is not moved. */
   public static StoreApi.Follows stateIn(@Nullable ByteReader cell, long owner) {
-    if (cell != null) {
-      for (var in = new ByteReader(cell.array(), cell.position(), cell.remaining());
-          in.hasRemaining(); ) {
-        long found = in.getVarLong();
-        StoreApi.Follows state = new StoreApi.Follows(in.getVarLong(), in.getLong());
-        if (found == owner) {
-          return state;
-        }
+    return new StateWalk(cell).stateOf(owner);
+  }
+
+  /** Finds owners' states in one pass over a cell of {@link #states}. */
+  static final class StateWalk {
+    private final ByteReader in = new ByteReader();
+    private long next = -1;
+
+    StateWalk(@Nullable ByteReader cell) {
+      if (cell != null) {
+        next = nextOwner(in.wrap(cell.array(), cell.position(), cell.remaining()));
       }
     }
-    return new StoreApi.Follows(FollowState.NEVER, 0);
+
+    /** Each call names a higher owner than the one before. */
+    StoreApi.Follows stateOf(long owner) {
+      while (Long.compareUnsigned(next, owner) <= 0) {
+        long found = next;
+        long stamp = in.getVarLong();
+        long id = in.getLong();
+        next = nextOwner(in);
+        if (found == owner) {
+          return new StoreApi.Follows(stamp, id);
+        }
+      }
+      return new StoreApi.Follows(FollowState.NEVER, 0);
+    }
+  }
+
+  private static void skipState(ByteReader cell) {
+    cell.getVarLong();
+    cell.getVarLong();
+    cell.getLong();
   }
 
   /** Reads a stretch of a list, past the entries of any other owner in its row. */

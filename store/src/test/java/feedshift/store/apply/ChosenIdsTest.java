@@ -1,0 +1,138 @@
+package feedshift.store.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.Sharding;
+import feedshift.core.config.View;
+import feedshift.core.event.Counters.Subject;
+import feedshift.core.event.Event;
+import feedshift.core.event.EventType;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Table;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Host;
+import feedshift.simhost.SimWorld;
+import feedshift.views.Tables;
+import feedshift.views.digest.Digest;
+import feedshift.views.digest.ScanMeter;
+import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.optional.Derivation;
+import feedshift.views.optional.Switches;
+import feedshift.views.sort.Workspace;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Ids that were chosen to collide in the hashes of stored keys. Each case takes a few seconds, and
+ * would take many minutes if its work were quadratic.
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ChosenIdsTest {
+  private static final long TIME = 1_700_000_000_000L;
+  private static final long USER = 5;
+  private static final Sharding ONE = Sharding.unsplit(1);
+
+  @Test
+  void postsThatShareACellOfTheDirectoryCanBeFollowedAndVerified() {
+    List<Event> events = new ArrayList<>();
+    LongStream.range(0, 600_000)
+        .map(ChosenIdsTest::unmix)
+        .filter(id -> id >= 0)
+        .forEach(id -> events.add(event(USER, id, EventType.CHECKIN, 7, 0)));
+    int posts = events.size();
+    events.add(event(6, 1, EventType.FOLLOW, USER, 0));
+    ViewsRig rig = rig(ONE, Tables.all(), events);
+
+    for (Place stop : List.of(new Place(posts, 0), rig.end)) {
+      rig.advance(0, List.of(stop), FanOutLimits.of(1L << 30, 1), Workspace.IN_MEMORY);
+    }
+
+    assertThat(rig.digest(0).entries()).isEqualTo(2L * posts);
+  }
+
+  @Test
+  void likesThatShareACellAreAppliedInOnePass() {
+    List<Event> likes = likesOfOneRow(1_000_000);
+    ViewsRig rig = rig(ONE, Derivation.of(View.LIKES).tables(), likes);
+
+    rig.advance(View.LIKES, 0, new Place(likes.size() / 2, 0), Workspace.IN_MEMORY);
+    rig.advance(View.LIKES, 0, rig.end, Workspace.IN_MEMORY);
+
+    try (Snapshot cells = rig.newest(0)) {
+      Table states = Derivation.of(View.LIKES).tables().getFirst();
+      for (Event like : List.of(likes.getFirst(), likes.getLast())) {
+        var cell = cells.get(states, Switches.rowOf(like.subject(), like.post()), USER);
+        assertThat(Switches.stateIn(cell, like.subject()).id()).isEqualTo(like.id());
+      }
+    }
+  }
+
+  @Test
+  void likesThatShareARowHaveOneDigestInAnySharding() {
+    assertSameSums(View.LIKES, likesOfOneRow(20));
+  }
+
+  @Test
+  void postsWhoseAuthorAndRestaurantShareAHashHaveOneDigestInAnySharding() {
+    int step = Subject.USER.ordinal() - Subject.RESTAURANT.ordinal();
+    assertSameSums(
+        View.GRAPH,
+        LongStream.range(1, 40)
+            .mapToObj(user -> event(user, 1, EventType.CHECKIN, unmix(Bytes.mix(user) + step), 0))
+            .filter(post -> post.subject() >= 0)
+            .toList());
+  }
+
+  private static void assertSameSums(View view, List<Event> events) {
+    assertThat(sums(view, Sharding.unsplit(3), events)).isEqualTo(sums(view, ONE, events));
+  }
+
+  private static long[] sums(View view, Sharding sharding, List<Event> events) {
+    List<Table> tables = Derivation.of(view).tables();
+    ViewsRig rig = rig(sharding, tables, events);
+    long[] sums = new long[Digest.bucketsOf(tables)];
+    for (int shard = 0; shard < sharding.count(); shard++) {
+      rig.advance(view, shard, rig.end, Workspace.IN_MEMORY);
+      try (Snapshot cells = rig.newest(shard);
+          var digest = Digest.of(tables, cells, Workspace.IN_MEMORY, new ScanMeter())) {
+        long[] buckets = digest.result().buckets();
+        Arrays.setAll(sums, bucket -> sums[bucket] + buckets[bucket]);
+      }
+    }
+    return sums;
+  }
+
+  private static List<Event> likesOfOneRow(int count) {
+    return LongStream.rangeClosed(1, count)
+        .mapToObj(author ->
+            event(USER, author, EventType.LIKE, author, -Bytes.mix(author) & Long.MAX_VALUE))
+        .toList();
+  }
+
+  private static ViewsRig rig(Sharding sharding, List<Table> tables, List<Event> events) {
+    Host host = new SimWorld(1).host(0);
+    return new ViewsRig(
+        host,
+        sharding,
+        List.of(events.stream().map(event -> new ViewsRig.Logged(event, true)).toList(), List.of()),
+        shard -> ViewsRig.rowStore(host, "shard" + shard, tables, 1 << 30),
+        new SplittableRandom(1));
+  }
+
+  private static Event event(long actor, long id, EventType type, long subject, long post) {
+    return new Event(actor, id, TIME, type, subject, post, 0, null, null);
+  }
+
+  /** The inverse of {@link Bytes#mix(long)}. */
+  private static long unmix(long hash) {
+    long value = (hash ^ (hash >>> 31) ^ (hash >>> 62)) * 0x319642b2d24d8ec3L;
+    value = (value ^ (value >>> 27) ^ (value >>> 54)) * 0x96de1b173f119089L;
+    return (value ^ (value >>> 30) ^ (value >>> 60)) - 0x9e3779b97f4a7c15L;
+  }
+}

@@ -28,10 +28,19 @@ public final class LocalPorts implements AutoCloseable {
 
   /** Claims the block of an earlier port if that is free, and else any other. */
   public static LocalPorts claim(int earlierPort) throws IOException {
+    return claim(earlierPort, false);
+  }
+
+  /** A copy never takes the earlier block, where commands for its original would reach it. */
+  public static LocalPorts claim(int earlierPort, boolean isCopy) throws IOException {
     List<Integer> blocks = new ArrayList<>(IntStream.range(0, BLOCKS).boxed().toList());
     Collections.shuffle(blocks);
     if (earlierPort >= FIRST && earlierPort < FIRST + BLOCKS * BLOCK_SIZE) {
-      blocks.addFirst((earlierPort - FIRST) / BLOCK_SIZE);
+      Integer earlier = (earlierPort - FIRST) / BLOCK_SIZE;
+      blocks.remove(earlier);
+      if (!isCopy) {
+        blocks.addFirst(earlier);
+      }
     }
     for (int block : blocks) {
       int base = FIRST + block * BLOCK_SIZE;

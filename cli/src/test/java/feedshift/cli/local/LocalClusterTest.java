@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import feedshift.cli.Main;
 import feedshift.cli.cluster.LocalFolder;
 import feedshift.cli.cluster.LocalPlan;
+import feedshift.cli.cluster.Target;
+import feedshift.core.config.ArchiveConfig;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterFile;
 import java.io.IOException;
@@ -37,6 +39,27 @@ class LocalClusterTest {
 
     assertThatThrownBy(() -> new LocalCluster(copy).launch(config.nodes()))
         .hasMessageContaining("keeps its data outside");
+  }
+
+  @Test
+  void aCopyTakesNoCommandForItsOriginalAndDoesNotStartOnItsArchive() throws IOException {
+    LocalFolder original = LocalFolder.at(dir);
+    LocalFolder copy = LocalFolder.at(Files.createDirectory(dir.resolve("copy")));
+    Files.createDirectory(copy.data());
+    var archive = new ArchiveConfig.PerDc(ArchiveConfig.inFolder(16, dir.toString()), null);
+    ClusterConfig config =
+        LocalPlan.placed(LocalPlan.create(null, null, 4.5), original, 10_240)
+            .withLog(null, archive);
+    ClusterFile.write(original.clusterFile(), config);
+    ClusterFile.write(copy.clusterFile(), config);
+    Target target = new Target();
+    target.config = copy.clusterFile();
+
+    assertThatThrownBy(target::client).hasMessageContaining("is a copy of");
+    assertThatThrownBy(() -> new LocalCluster(copy).up(new LocalCommand.UpFlags()))
+        .hasMessageContaining("would overwrite that cluster's archive");
+    target.config = original.clusterFile();
+    assertThat(target.read().id()).isEqualTo(config.id());
   }
 
   @Test

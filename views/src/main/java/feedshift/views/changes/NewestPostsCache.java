@@ -1,7 +1,7 @@
 package feedshift.views.changes;
 
-import feedshift.engine.SecretHash;
 import feedshift.core.api.LogApi.Place;
+import feedshift.engine.SecretHash;
 import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;

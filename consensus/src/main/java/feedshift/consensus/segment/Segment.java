@@ -275,8 +275,10 @@ public final class Segment implements Records {
   }
 
   void sync() {
-    change(DiskFile::sync);
-    syncRename();
+    change(open -> {
+      open.sync();
+      syncRename();
+    });
   }
 
   /**

@@ -63,7 +63,6 @@ def main():
         kept = need(until(lambda: c.checkins(7, WEST), 10), "the west does not serve")
         say("the refill has kept", kept, "of 26")
         need(kept < 26, "the east had all events")
-        nft("delete table inet frozen")
         c.save([checkin(2, id) for id in range(1, 11)], WEST)
         need(until(lambda: c.checkins() == kept + 10, 20), "the east does not show the new events")
         if CONTROL:
@@ -74,6 +73,7 @@ def main():
             os.kill(pid, signal.SIGCONT)
             time.sleep(0.8)
             [os.kill(peer, signal.SIGCONT) for peer in peers]
+        nft("delete table inet frozen")
         until(lambda: "has stopped" in detail(c.get("/v1/restaurants/7/counters", WEST)), 8)
         print(tail(c, "west-log-1", 3))
         answer = c.get("/v1/restaurants/7/counters", WEST)

@@ -57,7 +57,7 @@ public final class CopiedFolder {
   }
 
   private static boolean isSame(ArchiveConfig one, ArchiveConfig other) {
-    return one.folder() != null && other.folder() != null
+    return (one.folder() != null && other.folder() != null)
         ? isSame(Path.of(one.folder()), Path.of(other.folder()))
         : Objects.equals(one.bucket(), other.bucket())
             && Objects.equals(one.endpoint(), other.endpoint());

@@ -12,7 +12,8 @@ One user liked posts whose likers share a row. The next comparison of the two ro
 
 Owners in one shard share a cell of states, and a digest hashed the whole cell. So the sums of two shardings differed.
 
-The view `graph` had the same fault. A restaurant's id could be chosen so that a post's facts for its author and for its restaurant had one key. If both were in one shard, one of the two totals also lacked the post.
+The view `graph` had a kindred fault. A restaurant's id could be chosen so that a post's facts for its author and for its restaurant had one key. One of the two totals then lacked the post.
+The first guess was that this too depends on the sharding, but a test of that passed on 18468e4a: such ids are always in one shard.
 
 ## Fix
 
@@ -21,4 +22,4 @@ A post's second key among the facts is changed if it would equal the first. A co
 
 ## Test
 
-The two cases of `ChosenIdsTest` on shardings, which fail on 18468e4a. `faults/two_likes_stop_a_resharded_data_center.py` passes.
+The two small cases of `ChosenIdsTest`, which fail on 18468e4a. `faults/two_likes_stop_a_resharded_data_center.py` passes.

@@ -96,7 +96,8 @@ class UpgradeIT {
     "0.6.0, 1adee28",
     "0.6.1, 8ff1d4c",
     "0.7.0, 98af50c",
-    "0.8.0, 5f4dd7e"
+    "0.8.0, 5f4dd7e",
+    "0.9.0, 18468e4"
   })
   void aClusterOfARecentReleaseServesAfterEveryStep(String release, String commit)
       throws IOException, GeneralSecurityException {

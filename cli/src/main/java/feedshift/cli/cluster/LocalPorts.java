@@ -36,8 +36,8 @@ public final class LocalPorts implements AutoCloseable {
     List<Integer> blocks = new ArrayList<>(IntStream.range(0, BLOCKS).boxed().toList());
     Collections.shuffle(blocks);
     if (earlierPort >= FIRST && earlierPort < FIRST + BLOCKS * BLOCK_SIZE) {
-      Integer earlier = (earlierPort - FIRST) / BLOCK_SIZE;
-      blocks.remove(earlier);
+      int earlier = (earlierPort - FIRST) / BLOCK_SIZE;
+      blocks.removeIf(block -> block == earlier);
       if (!isCopy) {
         blocks.addFirst(earlier);
       }

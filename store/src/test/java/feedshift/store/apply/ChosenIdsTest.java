@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChosenIdsTest {
   private static final long TIME = 1_700_000_000_000L;
-  private static final long USER = 5;
+  private static final long USER = 10;
   private static final Sharding ONE = Sharding.unsplit(1);
 
   @Test
@@ -75,22 +75,26 @@ class ChosenIdsTest {
 
   @Test
   void likesThatShareARowHaveOneDigestInAnySharding() {
-    assertSameSums(View.LIKES, likesOfOneRow(20));
+    List<Event> likes = likesOfOneRow(20);
+
+    assertThat(sums(View.LIKES, Sharding.unsplit(3), likes))
+        .isEqualTo(sums(View.LIKES, ONE, likes));
   }
 
   @Test
-  void postsWhoseAuthorAndRestaurantShareAHashHaveOneDigestInAnySharding() {
-    int step = Subject.USER.ordinal() - Subject.RESTAURANT.ordinal();
-    assertSameSums(
-        View.GRAPH,
-        LongStream.range(1, 40)
-            .mapToObj(user -> event(user, 1, EventType.CHECKIN, unmix(Bytes.mix(user) + step), 0))
-            .filter(post -> post.subject() >= 0)
-            .toList());
-  }
+  void aPostCountsForAnAuthorAndARestaurantThatShareAHash() {
+    long restaurant =
+        unmix(Bytes.mix(USER) + Subject.USER.ordinal() - Subject.RESTAURANT.ordinal());
+    List<Table> tables = Derivation.of(View.GRAPH).tables();
+    ViewsRig rig = rig(ONE, tables, List.of(event(USER, 1, EventType.CHECKIN, restaurant, 0)));
 
-  private static void assertSameSums(View view, List<Event> events) {
-    assertThat(sums(view, Sharding.unsplit(3), events)).isEqualTo(sums(view, ONE, events));
+    rig.advance(View.GRAPH, 0, rig.end, Workspace.IN_MEMORY);
+
+    try (Snapshot cells = rig.newest(0)) {
+      Table totals = tables.getLast();
+      assertThat(cells.get(totals, USER, Subject.USER.ordinal())).isNotNull();
+      assertThat(cells.get(totals, restaurant, Subject.RESTAURANT.ordinal())).isNotNull();
+    }
   }
 
   private static long[] sums(View view, Sharding sharding, List<Event> events) {

@@ -51,6 +51,19 @@ class RefreshAcrossRefillTest {
   }
 
   @Test
+  void aReloadThatWasOwedBeforeTheAbandonWaitsForNoRefill() {
+    cluster.kill(cluster.nodes(WEST));
+    world.runFor(Duration.ofSeconds(12));
+    app.save(EAST, App.each(1, 1000, id -> post(id, Duration.ZERO)));
+    world.runFor(Duration.ofSeconds(3));
+    String refresh = POSTS + "?newer_than=" + top(EAST);
+    assertThat(app.get(EAST, refresh).status()).isEqualTo(200);
+    cluster.askControl(EAST, DcApi.ABANDON_PEER);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(app.get(EAST, refresh).status()).isEqualTo(410);
+  }
+
+  @Test
   void aRefilledSidesTopKeepsToItsSize() {
     app.save(EAST, App.each(1, 990, id -> post(id, Duration.ofDays(id))));
     world.runFor(Duration.ofSeconds(3));

@@ -36,6 +36,9 @@ public final class Paging {
   /** The {@code top} of an empty feed. Without one, its first refresh would lack the guards. */
   private static final String NOTHING_SEEN = new Cursor(new FeedKey(0, 0, 0)).encode();
 
+  /** The guard of a {@code top} that has passed only what an abandoned side's disks may hold. */
+  private static final long AFTER_REFILL = 1;
+
   private static final long RECENT_MILLIS = RefreshClock.RECENT.toMillis();
 
   private final int limit;
@@ -66,8 +69,9 @@ public final class Paging {
     this.limit = limit;
     this.time = time;
     long guard = newerThan == null ? 0 : newerThan.guard();
-    reloadAt = guard == 0 && time.mayLast() ? time.nowMillis() : guard;
-    if (cursor == null && reloadAt != 0 && !time.isBehind() && time.nowMillis() >= reloadAt) {
+    reloadAt = guard == 0 && time.mayLast() ? AFTER_REFILL : guard;
+    boolean lacksThePosts = time.isBehind() || (reloadAt == AFTER_REFILL && time.hasAbandoned());
+    if (cursor == null && reloadAt != 0 && !lacksThePosts && time.nowMillis() >= reloadAt) {
       throw reload("a data center was behind for too long");
     }
     after = cursor == null ? null : cursor.place();

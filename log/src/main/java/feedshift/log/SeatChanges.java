@@ -12,6 +12,7 @@ import feedshift.log.recovery.StrandedLogs;
 import feedshift.log.seats.Leftovers;
 import feedshift.log.seats.Leftovers.Leftover;
 import feedshift.log.seats.SpareMark;
+import feedshift.log.seats.StoppableLoop;
 import feedshift.runtime.Disk;
 import feedshift.runtime.ForeignData;
 import feedshift.runtime.Host;
@@ -20,8 +21,10 @@ import feedshift.runtime.Method;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -50,8 +53,8 @@ final class SeatChanges {
   /** The partitions that may have old logs which nothing reads yet. */
   private final Set<Integer> unread = new TreeSet<>();
 
-  /** The partitions whose spare logs are being compared with their leaders'. */
-  private final Set<Integer> comparing = new HashSet<>();
+  /** By partition, the loop on which its spare log is being compared with the leader's. */
+  private final Map<Integer, StoppableLoop> comparing = new HashMap<>();
 
   /** The open replicas that have held their seats. Such a one cannot become a learner again. */
   private final Set<Replica> seated = new HashSet<>();
@@ -123,7 +126,7 @@ final class SeatChanges {
       replicas.all().values().forEach(replica -> review(replica, loop));
       List<Leftover> found = leftovers();
       IntStream.range(0, layout.partitions())
-          .filter(partition -> replicas.isClosed(partition) && !comparing.contains(partition))
+          .filter(replicas::isClosed)
           .forEach(partition -> {
             if (found.contains(new Leftover(Partition.folderName(partition), partition))) {
               setAsideIfAstray(partition, loop);
@@ -192,6 +195,7 @@ final class SeatChanges {
             && OldLogFolders.hasLogOfOtherLineage(host.disk(), partition, lineage);
     if (heldSeat(partition) == LogSeats.NO_SEAT
         && (astray.contains(partition) || hasMissedRefill)) {
+      stopComparing(partition);
       unread.add(partition);
       OldLogFolders.setAside(host.disk(), Partition.folderName(partition), lineage);
     }
@@ -200,6 +204,9 @@ final class SeatChanges {
   private void openIfDue(int partition) {
     int held = heldSeat(partition);
     int due = dueSeat(partition);
+    if (held != LogSeats.NO_SEAT || due != LogSeats.NO_SEAT) {
+      stopComparing(partition);
+    }
     if (held != LogSeats.NO_SEAT) {
       replicas.open(partition, held, List.of());
     } else if (due != LogSeats.NO_SEAT && learners().isEmpty()) {
@@ -282,17 +289,18 @@ final class SeatChanges {
   private void deleteIfHeld(int partition, Loop loop) {
     String name = Partition.folderName(partition);
     long lineage = stranded.lineage(loop);
-    if (lineage == 0 || comparing.contains(partition) || astray.contains(partition)) {
+    if (lineage == 0 || comparing.containsKey(partition) || astray.contains(partition)) {
       return;
     }
     try {
       if (host.disk().list().contains(name)) {
-        comparing.add(partition);
+        StoppableLoop comparison = new StoppableLoop(loop);
+        comparing.put(partition, comparison);
         stranded.compare(
             folderOf(partition),
             partition,
             lineage,
-            loop,
+            comparison,
             isHeld -> {
               comparing.remove(partition);
               if (isHeld) {
@@ -305,6 +313,14 @@ final class SeatChanges {
     } catch (UncheckedIOException e) {
       comparing.remove(partition);
       LOG.debug("{} is compared later", name, e);
+    }
+  }
+
+  /** The folder has another use now, so no late answer may delete it. */
+  private void stopComparing(int partition) {
+    StoppableLoop comparison = comparing.remove(partition);
+    if (comparison != null) {
+      comparison.stop();
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import feedshift.core.api.LogApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.log.recovery.OldLogApi;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -121,6 +122,25 @@ class StrandedLogsTest {
     world.runFor(Duration.ofSeconds(10));
 
     assertPhotosInBoth(2);
+  }
+
+  /** A leader of release 0.9.0 never answers that comparison. */
+  @Test
+  void aDrainIsUndoneWhileTheGivenLogIsStillBeingCompared() {
+    savePhotos();
+    world.heal();
+    world.setLoss((_, _, method) -> method.equals(OldLogApi.CHECKSUM.name()));
+    new Reseating(cluster).useOnly(Dc.WEST, holders);
+    world.runUntil(this::hasGivenSeat, Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(world.disk(giver).list()).contains(folder);
+
+    new Reseating(cluster).useOnly(Dc.WEST, logs[0], logs[1], giver);
+
+    cluster.await(
+        () -> cluster.files.layoutOf(giver).hasLogWork(giver) && cluster.isReady(giver),
+        Duration.ofSeconds(30),
+        () -> "the node has not taken its seats back");
   }
 
   @Test

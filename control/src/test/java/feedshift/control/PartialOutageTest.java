@@ -10,6 +10,7 @@ import feedshift.core.api.ControlApi.Status;
 import feedshift.core.watch.PullWatch;
 import feedshift.runtime.Method;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,21 @@ class PartialOutageTest {
 
     assertThat(start(0).audit()).hasSize(1);
     assertThatThrownBy(() -> start(99)).hasMessageContaining("there is no shard 99");
+  }
+
+  @Test
+  void whatWasSavedInAnOutageOfControlEntersTheOtherSidesCutsInSteps() {
+    Arrays.stream(cluster.west.control).forEach(cluster.world::pause);
+    cluster.world.runFor(Duration.ofSeconds(55));
+    long saved = cluster.west.saved[0];
+    Arrays.stream(cluster.west.control).forEach(cluster.world::resume);
+
+    for (int step = 0; step < 300; step++) {
+      long before = cluster.east.shown.positions()[2];
+      cluster.world.runFor(Duration.ofMillis(50));
+      assertThat(cluster.east.shown.positions()[2] - before).isLessThan(saved / 10);
+    }
+    assertThat(cluster.east.shown.positions()[2]).isGreaterThan(saved);
   }
 
   private void cutTheGatewayOffFromTheLeader() {

@@ -115,15 +115,31 @@ public final class Ledger {
     probation = Objects.requireNonNullElse(decision.probation(), probation);
     limitPercent = decision.limitPercent() > 0 ? decision.limitPercent() : limitPercent;
     if (decision.makesCut()) {
+      HomeCut before = HomeCut.of(newest.positions(), layout, dc);
       long[] positions = newest.positions().clone();
       Arrays.setAll(positions, stream -> positions[stream] + decision.advance().get(stream));
       newest = nextCut(positions);
       recent[(int) (newest.number() % WINDOW)] = newest;
-      history.add(HomeCut.of(positions, layout, dc));
+      addToHistory(before, HomeCut.of(positions, layout, dc));
       soundCuts++;
     }
     if (hadMismatch || hasMismatch()) {
       soundCuts = 0;
+    }
+  }
+
+  /**
+   * Readers had seen the events of a refill's first cut in an order that is lost, so it stays
+   * whole.
+   */
+  private void addToHistory(HomeCut before, HomeCut cut) {
+    Origin known = origin;
+    if (known != null
+        && known.refills().stream()
+            .anyMatch(refill -> refill.dc() == dc && new HomeCut(refill.kept()).holds(before))) {
+      history.add(cut);
+    } else {
+      history.addInParts(before, cut);
     }
   }
 

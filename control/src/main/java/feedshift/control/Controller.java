@@ -207,6 +207,7 @@ final class Controller {
     List<Command> commands = ledger.audit().inOrder(waiting);
     refresh(now);
     lagMillis = serving().fleet.servingLag(ledger.serving());
+    flow.noteExcusedLag(serving().fleet.excusedLag(ledger.serving()));
     flow.noteSlowestLag(serving().fleet.slowestLag(ledger.serving()));
     if (commands.isEmpty() && Opening.isDue(layout, dc, ledger)) {
       return Opening.record(layout, dc, ledger);
@@ -426,7 +427,7 @@ final class Controller {
         listUsage(),
         ledger.limitPercent(),
         timeLeft.seconds(),
-        flow.isEitherSideBehind() ? 1 : 0,
+        flow.keepsToPeak() ? 1 : 0,
         0,
         0,
         reshard(visible),

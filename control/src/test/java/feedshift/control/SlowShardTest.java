@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.ControlApi.StoreReport;
 import feedshift.core.api.FlowApi;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowShardTest {
   private final Bench bench = new Bench(Layouts.withListNodes(20, 20));
@@ -23,6 +25,48 @@ class SlowShardTest {
     assertThat(bench.visible).isEqualTo(stuck.knownCut());
     assertThat(importsNanosPerPost()).isGreaterThan(20 * free);
     assertThat(bench.status().gate()).isEqualTo(FlowApi.WriteGate.OPEN);
+  }
+
+  @Test
+  void aNodeThatReportsAndStandsStillStopsWritesOnlyBriefly() {
+    Bench small = new Bench(Layouts.withListNodes(8, 8));
+    StoreReport stuck = small.store(LIST).report();
+    small.frozen.add(LIST);
+    report(small, stuck, 3000);
+    assertThat(holdsLiveWrites(small)).isTrue();
+
+    report(small, stuck, 2000);
+    assertThat(holdsLiveWrites(small)).isFalse();
+    report(small, stuck, 600_000);
+    assertThat(holdsLiveWrites(small)).isFalse();
+    assertThat(small.status().batchCutback()).as("they keep to the peak").isPositive();
+    assertThat(small.controller.flow().paceBulk(new FlowApi.BulkReport(0, true)).lagMillis())
+        .as("an import crawls on")
+        .isBetween(1000L, 2000L);
+    assertThat(small.status().lagMillis()).as("operators see it").isGreaterThan(60_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "600, true"})
+  void aNodeThatStoodStillHoldsWritesAgainUnlessItGains(long millisPerCut, boolean holds) {
+    Bench small = new Bench(Layouts.withListNodes(8, 8));
+    small.listMillisPerCut = Long.MAX_VALUE;
+    small.run(60_000);
+    small.listMillisPerCut = millisPerCut;
+    small.run(10_000);
+
+    assertThat(small.status().lagMillis()).isGreaterThan(10_000);
+    assertThat(holdsLiveWrites(small)).isEqualTo(holds);
+  }
+
+  private static void report(Bench bench, StoreReport report, long millis) {
+    for (long end = bench.now + millis; bench.now < end; bench.run(50)) {
+      bench.controller.heard(LIST, report, bench.now);
+    }
+  }
+
+  private static boolean holdsLiveWrites(Bench bench) {
+    return bench.status().gate().largestLiveNanos() < FlowApi.LARGEST_LIVE_NANOS;
   }
 
   private long importsNanosPerPost() {

@@ -90,11 +90,13 @@ public final class Fleet {
 
     long lastApplied = -1;
     long reportedAt = Long.MIN_VALUE;
+    Standstill standstill;
 
     Copy(Member member, int bit) {
       this.member = member;
       this.bit = bit;
       movedAt = member.heardAt;
+      standstill = new Standstill(member.heardAt);
     }
 
     boolean isIn(long set) {
@@ -225,6 +227,7 @@ public final class Fleet {
         copy.movedAt = known.movedAt;
         copy.lastApplied = known.lastApplied;
         copy.reportedAt = known.reportedAt;
+        copy.standstill = known.standstill;
       }
     }
     member.copies.add(copy);
@@ -285,6 +288,11 @@ public final class Fleet {
           if (wasAway || isNew || isMoving(copyReport.shard(), copy)) {
             copy.movedAt = now;
           }
+          copy.standstill.heard(
+              copy.applied() < 0 || copy.applied() != copy.lastApplied,
+              times.lag(copy.applied(), now),
+              isLive(copy),
+              now);
           copy.lastApplied = copy.applied();
         }
       }
@@ -547,20 +555,29 @@ public final class Fleet {
 
   /** The lag that nine in ten shards stay within, so that one sick machine stops no live write. */
   public long servingLag(StoreLedger ledger) {
-    long[] lags = servingLags(ledger);
+    return ninthDecile(servingLags(ledger, _ -> true));
+  }
+
+  /** The part of that lag which comes from a {@link Standstill}, and not from any caller. */
+  public long excusedLag(StoreLedger ledger) {
+    long ofLoad = ninthDecile(servingLags(ledger, copy -> !copy.standstill.excusesLag()));
+    return Math.max(0, servingLag(ledger) - ofLoad);
+  }
+
+  private static long ninthDecile(long[] lags) {
     return lags.length == 0 ? 0 : lags[lags.length * 9 / 10];
   }
 
   /** The lag of the slowest shard, whose reads fail if it falls far behind. */
   public long slowestLag(StoreLedger ledger) {
-    return Arrays.stream(servingLags(ledger)).max().orElse(0);
+    return Arrays.stream(servingLags(ledger, _ -> true)).max().orElse(0);
   }
 
   /**
    * The lags of the shards' best serving copies, in order. It counts a copy's lag as of its last
-   * report, and not while it recovers from an absence, so that only load can raise it.
+   * report, and not while it recovers from an absence.
    */
-  private long[] servingLags(StoreLedger ledger) {
+  private long[] servingLags(StoreLedger ledger, Predicate<Copy> counts) {
     long[] lags = new long[copies.length];
     int count = 0;
     for (int shard = 0; shard < copies.length; shard++) {
@@ -568,6 +585,7 @@ public final class Fleet {
       long best = Long.MAX_VALUE;
       for (Copy copy : copies[shard]) {
         if (copy.isIn(serving)
+            && counts.test(copy)
             && isReporting(copy.member)
             && copy.applied() >= 0
             && now > copy.recoversUntil) {

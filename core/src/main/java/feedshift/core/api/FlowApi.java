@@ -141,7 +141,8 @@ public final class FlowApi {
   /**
    * Which writes gateways may take.
    *
-   * @param largestLiveNanos at a gateway before 0.9.0, a heavier live write must wait
+   * @param largestLiveNanos at a gateway before 0.9.0, a heavier live write must wait. Later ones
+   *     only look for {@link #LAG_IS_EXCUSED}
    * @param noRoom why all events but deletes and unfollows must be refused, or empty
    * @param refusesDeletes whether those must be refused too
    * @param isRoomUnknown a new leader has yet to hear the list nodes, so the last word on room
@@ -149,6 +150,9 @@ public final class FlowApi {
    */
   public record WriteGate(
       long largestLiveNanos, String noRoom, boolean refusesDeletes, boolean isRoomUnknown) {
+    /** The stores trail only because some have stood still, so no live write need wait for them. */
+    public static final long LAG_IS_EXCUSED = Long.MAX_VALUE;
+
     public static final WriteGate OPEN = new WriteGate(LARGEST_LIVE_NANOS, "");
 
     public WriteGate(long largestLiveNanos, String noRoom) {

@@ -156,8 +156,7 @@ public final class WriteThrottle {
     if (word == null) {
       live.window.heard(0, liveLimit, now);
     } else {
-      live.window.heard(
-          word.status().lagMillis(), liveLimit, Math.floorDiv(word.atNanos(), 1_000_000));
+      live.window.heard(lagToHeed(word), liveLimit, Math.floorDiv(word.atNanos(), 1_000_000));
     }
     boolean isSideBehind = word != null && word.status().batchCutback() > 0;
     live.tick(now, isSideBehind ? peakRate : live.easedRate());
@@ -169,6 +168,12 @@ public final class WriteThrottle {
       bulk.window.forgetSpeed();
       storesSpeed = Double.POSITIVE_INFINITY;
     }
+  }
+
+  /** An excused lag counts only as far as leaves the live window open. */
+  private long lagToHeed(StatusBoard.Seen word) {
+    boolean isExcused = word.status().gate().largestLiveNanos() == FlowApi.WriteGate.LAG_IS_EXCUSED;
+    return isExcused ? liveLimit : word.status().lagMillis();
   }
 
   private long sendLive(Caller caller, EventBatch batch, Request request) {
@@ -212,8 +217,7 @@ public final class WriteThrottle {
   /** Without control's word, the other side may be away. */
   private BulkPace cautiousPace() {
     StatusBoard.Seen word = recentStatus();
-    return BulkPace.of(
-        word == null ? 0 : word.status().lagMillis(), liveLimit / 2, FlowApi.PARTED_SHARE);
+    return BulkPace.of(word == null ? 0 : lagToHeed(word), liveLimit / 2, FlowApi.PARTED_SHARE);
   }
 
   private void paceBulk(BulkPace pace) {

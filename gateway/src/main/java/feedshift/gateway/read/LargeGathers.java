@@ -4,6 +4,7 @@ import feedshift.core.api.Cut;
 import feedshift.core.api.StoreApi.GatherQuery;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.FeedKind;
+import feedshift.gateway.query.PostSizes;
 import feedshift.gateway.query.Query;
 import feedshift.gateway.query.Values;
 import feedshift.runtime.Bytes;
@@ -46,6 +47,7 @@ final class LargeGathers {
   private static final long HINT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final @Nullable Hint[] hints = new Hint[HINTS];
+  private final PostSizes sizes = new PostSizes();
   private final ReadContext reads;
   private final ArrayDeque<Job> queue = new ArrayDeque<>();
   private long queuedBytes;
@@ -72,6 +74,7 @@ final class LargeGathers {
   }
 
   private void noteSize(Job job) {
+    sizes.note(job.values);
     long bytes = job.values.stateBytes();
     if (bytes > Read.MEDIUM_BYTES / 4
         && job.read.query instanceof Query.Page page
@@ -95,7 +98,7 @@ final class LargeGathers {
 
   /** Completes the values. If there is no room for them, it ends the read and calls nothing. */
   void fetch(Read read, Values values, Cut cut, Runnable onDone, Consumer<Refused> onFailure) {
-    long bytes = Math.max(values.stateBytes(), read.postBytes());
+    long bytes = Math.max(values.stateBytes() + sizes.ofLacking(values), read.postBytes());
     if (bytes > Read.MEDIUM_BYTES && queuedBytes + bytes > MOST_QUEUED_BYTES) {
       read.refuseAsTooLarge();
     } else if (read.holdPosts(bytes)) {

@@ -76,6 +76,33 @@ class ReadLimitsTest {
   }
 
   @Test
+  void batchesOfLongPostsLeaveTheReserveToSmallReads() {
+    String text = "'restaurant':7,'text':'" + "x".repeat(32_000) + "'";
+    List<String> ids = new ArrayList<>();
+    for (int id = 0; id < 200; id++) {
+      sim.write(event(1, id, "checkin", text));
+      ids.add("1:" + id);
+    }
+    sim.write(event(2, 0, "checkin", text));
+    for (int id = 1; id < 40; id++) {
+      sim.write(event(2, id, "checkin", "'restaurant':7,'text':'" + "x".repeat(1400) + "'"));
+    }
+    sim.cluster.show();
+    String batch = "/v1/posts?ids=" + String.join(",", ids);
+    assertThat(start(2, batch)).allMatch(read -> sim.await(read).status() == 200);
+
+    sim.world.setDelay(Fixtures.LIST, Fixtures.GATEWAY, Duration.ofMillis(5), Duration.ZERO);
+    List<CompletableFuture<Reply>> small = new ArrayList<>();
+    for (int round = 0; round < 12; round++) {
+      var _ = start(20, batch);
+      small.addAll(start(10, "/v1/users/2/posts"));
+      sim.world.runFor(Duration.ofMillis(3));
+    }
+
+    assertThat(small).allMatch(read -> sim.await(read).status() == 200);
+  }
+
+  @Test
   void aFewLongPostsOnTopDoNotMakeAPageLarge() {
     sim.write(IntStream.range(0, 47).mapToObj(id -> checkin(1, id)).toArray(String[]::new));
     for (int id = 2000; id < 2003; id++) {

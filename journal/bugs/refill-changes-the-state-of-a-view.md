@@ -17,6 +17,9 @@ A refill sets control's records aside. It took the list of views from the surviv
 Each side now records the other's views too, and the refilled side gets its own back. A view that it did not have follows the survivor's state. Only a view that had been built serves from the start, and any other is built beside the serving copies.
 Control's records and checkpoint gain an optional last field for this. Reading the views from the refilled side's own folders would fail when the disks are lost. A view that was enabled after the two sides last met is not known to the survivor, and must be enabled again.
 
+With only that, the second script failed once on busy cores: writes went on, but the view's replay had slowed the rebuild that the side's reads waited for.
+A view's build now stands still while its node rebuilds a copy that is to serve.
+
 ## Test
 
-`ViewScenariosTest.aRefillKeepsTheSidesOwnViewAndWaitsForNoneThatWasNotBuilt`, `faults/refill_turns_a_view_off.py` and `faults/refill_turns_an_unfit_view_on.py`.
+`ViewScenariosTest.aBuildGivesWayToTheReplayThatReadsWaitFor`, `ViewScenariosTest.aRefillKeepsTheSidesOwnViewAndWaitsForNoneThatWasNotBuilt`, `faults/refill_turns_a_view_off.py` and `faults/refill_turns_an_unfit_view_on.py`.

@@ -217,6 +217,29 @@ class ViewScenariosTest {
   }
 
   @Test
+  void aBuildGivesWayToTheReplayThatReadsWaitFor() {
+    Scenario.play(
+        12,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          int list = s.east(Role.LIST)[0];
+          Set<String> calls = new HashSet<>();
+          s.clients.excusing(() -> {
+            s.cluster.kill(list);
+            views.enable(EAST, LIKES);
+            s.world.setLoss((from, _, method) -> from == list && method.equals("changes"));
+            s.world.setTap((_, _, method, _) -> calls.add(method));
+            s.cluster.start(list);
+            s.runMillis(3000);
+            assertThat(calls).doesNotContain("likes_changes");
+            s.world.setLoss((_, _, _) -> false);
+          });
+          views.await(EAST, LIKES, Views::serves);
+        });
+  }
+
+  @Test
   void theCommandIsRefusedBesideANodeOfAnEarlierRelease() {
     Scenario.play(
         7,

@@ -2,12 +2,14 @@ package feedshift.store;
 
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.ShardPlan;
+import feedshift.core.api.Cut;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
 import feedshift.store.copies.Copies;
 import feedshift.store.copies.Copy;
+import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.HeldView;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.space.ListForecast;
@@ -29,6 +31,8 @@ final class ViewLayer {
   private final HeldView held;
   private final Sharding sharding;
   private final int self;
+  private final Role role;
+  private final CutHistory cuts;
   private final Copies main;
   private final IntFunction<ShardPlan> mainPlans;
   private ViewApi.State state;
@@ -44,6 +48,8 @@ final class ViewLayer {
     this.mainPlans = mainPlans;
     sharding = node.layout().sharding();
     self = node.host().node();
+    role = node.role();
+    cuts = shared.cuts();
     held = new HeldView(state.view());
     held.isNeeded = state.phase().isPartOfCopies();
     StoreNode own = node.forView(held);
@@ -98,7 +104,18 @@ final class ViewLayer {
         plan.late(),
         serves() ? plan.borrowers() : NOBODY,
         plan.isWitnessed(),
-        plan.pausesViews());
+        plan.pausesViews() || (!held.isNeeded && areReadsWaiting()));
+  }
+
+  /** Whether a main copy that is to serve is being built, which a new view must not slow. */
+  private boolean areReadsWaiting() {
+    Cut newest = cuts.newest();
+    return newest != null
+        && main.all().stream()
+            .anyMatch(copy ->
+                copy.appliedCut() < 0
+                    && copy.shortage().isEmpty()
+                    && Role.servingIn(newest.epochs()[copy.shard]) == role);
   }
 
   /** The report on a shard's main copy, with the view's part if that counts. */

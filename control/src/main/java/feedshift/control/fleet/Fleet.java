@@ -90,6 +90,10 @@ public final class Fleet {
 
     long lastApplied = -1;
     long reportedAt = Long.MIN_VALUE;
+
+    /** Whether it has given too short a digest since it was built or opened. */
+    boolean lacksViews;
+
     Standstill standstill;
 
     Copy(Member member, int bit) {
@@ -105,6 +109,10 @@ public final class Fleet {
 
     long applied() {
       return report == null ? -1 : report.appliedCut();
+    }
+
+    int digestLength() {
+      return report == null ? 0 : report.digest().length;
     }
 
     String shortage() {
@@ -227,6 +235,7 @@ public final class Fleet {
         copy.movedAt = known.movedAt;
         copy.lastApplied = known.lastApplied;
         copy.reportedAt = known.reportedAt;
+        copy.lacksViews = known.lacksViews;
         copy.standstill = known.standstill;
       }
     }
@@ -294,9 +303,25 @@ public final class Fleet {
               isLive(copy),
               now);
           copy.lastApplied = copy.applied();
+          copy.lacksViews &= !wasAway && copy.applied() >= 0;
         }
       }
+      if (copyReport.digest().length > 0) {
+        noteShortDigests(copyReport.shard(), copyReport.digestCut());
+      }
     }
+  }
+
+  /** Such a digest says nothing about the data: its node's release knows fewer views. */
+  private void noteShortDigests(int shard, long cut) {
+    List<Copy> digested = among(shard, digested(shard, cut)).toList();
+    int longest = digested.stream().mapToInt(Copy::digestLength).max().orElse(0);
+    digested.forEach(copy -> copy.lacksViews |= copy.digestLength() < longest);
+  }
+
+  /** The copies that cannot be compared, since their node has missed an upgrade. */
+  public long lackingViews(int shard) {
+    return where(shard, copy -> copy.report != null && copy.lacksViews);
   }
 
   /**
@@ -394,14 +419,18 @@ public final class Fleet {
         shard, copy -> now - (copy.report == null ? copy.member.heardAt : copy.movedAt) > millis);
   }
 
-  /** The copies that go on reporting and apply nothing, as with a disk that fails. */
+  /**
+   * The copies that go on reporting and apply nothing, as with a disk that fails, or that lack
+   * views.
+   */
   public long stalled(int shard) {
-    return where(
-        shard,
-        copy ->
-            copy.report != null
-                && !copy.lacksRoom()
-                && copy.member.heardAt - copy.movedAt > STALLED_MILLIS);
+    return lackingViews(shard)
+        | where(
+            shard,
+            copy ->
+                copy.report != null
+                    && !copy.lacksRoom()
+                    && copy.member.heardAt - copy.movedAt > STALLED_MILLIS);
   }
 
   /** The copies whose node has a digest to make, and has done no background work for long. */
@@ -620,10 +649,15 @@ public final class Fleet {
 
   /** What a shard's copies say that they lack, and which of them stand still. */
   public Stream<String> shortages(int shard) {
-    long still = stalled(shard) & reachable(shard);
+    long outdated = lackingViews(shard);
+    long still = stalled(shard) & reachable(shard) & ~outdated;
     return Stream.concat(
             Arrays.stream(copies[shard]).map(Copy::shortage),
             Stream.of(
+                outdated == 0
+                    ? ""
+                    : "an earlier release, which lacks the enabled views, runs on %s: upgrade it"
+                        .formatted(names(shard, outdated)),
                 still == 0
                     ? ""
                     : "no events are applied on %s: check the disk, and the links to the log"

@@ -35,6 +35,21 @@ class ArbiterTest {
   }
 
   @Test
+  void aListNodeThatKnowsNoViewsHoldsUpOnlyTheRollback() {
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    bench.store(LIST).lacksViews = true;
+    bench.command(Action.ROLLBACK);
+    bench.run(20_000);
+    assertThat(bench.ledger.shards()).allMatch(it -> it.isOnRowStore() && it.barred() == 0);
+    assertThat(shard().detail()).contains("earlier release");
+    assertThat(shard().blocked()).isTrue();
+
+    bench.restart(LIST);
+    bench.runUntil(ShardState.IDLE);
+  }
+
+  @Test
   void rowCopiesThatAllWentWrongStopServingAndAreReplayed() {
     differ(ROW_A, ROW_B, ROW_C);
     runSafelyUntil(() -> {

@@ -4,7 +4,6 @@ Afterwards both sides must take posts and answer feed reads, as they did before.
 The control does not enable the view.
 """
 
-
 from fs import until
 from operator_lib import Deployed, SetUp, main, say
 from optional_lib import App, load, views

@@ -44,7 +44,11 @@ def body(bin, control):
                 c.run("migrate", "cutover", "--dc", "east")
                 until(lambda: c.get("e2", "/v1/users/1/posts")[0] == 200, 35)
             after = c.get("e2", "/v1/users/1/posts")
-            return during[0] == 200, "a plain page gets %s; with the rollback called off and e1 stopped, %d. e1's exits: %s" % (brief(during)[:70], after[0], c.exits["e1"])
+            return during[0] == 200, "a plain page gets %s; with the rollback called off and e1 stopped, %d. e1's exits: %s" % (
+                brief(during)[:70],
+                after[0],
+                c.exits["e1"],
+            )
 
 
 main(body)

@@ -14,8 +14,10 @@ Every start had the same generation of the cluster file. The nodes remembered th
 
 ## Fix
 
-The folder counts its starts in the file `dev-generation`, and each start has the next generation. A folder without that file begins at 1, which is above what earlier releases used.
+Each start deletes its nodes' rosters, since one process with one plan has no older file to guard against. It costs nothing.
+
+A first fix gave each start a higher generation, and its test then failed once in a full run. `dev` draws its nodes' ports at random, and the rosters also took an earlier start's ports for replaced machines, which makes a file older whatever its generation.
 
 ## Test
 
-`DevIT.takesATokenThatAnEarlierStartReplaced`, and the script `dev_refuses_the_token_that_it_was_given`.
+`DevIT.takesATokenThatAnEarlierStartReplaced`, and the scripts `dev_refuses_the_token_that_it_was_given` and `dev_refuses_its_token_on_earlier_ports`.

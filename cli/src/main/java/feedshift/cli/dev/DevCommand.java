@@ -48,11 +48,11 @@ public final class DevCommand implements Callable<Integer> {
     try (LocalPorts ports = LocalPorts.claim(0)) {
       ClusterConfig config =
           DevPlan.of(
-                  folder.data(),
-                  folder.tokens(token),
-                  port == 0 ? ports.first() : port,
-                  ports.first() + 1)
-              .withGeneration(folder.nextGeneration());
+              folder.data(),
+              folder.tokens(token),
+              port == 0 ? ports.first() : port,
+              ports.first() + 1);
+      folder.forgetEarlierStarts(config);
       Doze.wake();
       cluster = new DevCluster(config);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster, folder), "stop"));

@@ -42,13 +42,13 @@ record DevFolder(Path dir) {
   }
 
   /**
-   * Each start is a newer cluster file, or its nodes would refuse a token that has been replaced.
+   * A node's roster shuts out the tokens and ports that a later start has replaced, since it takes
+   * their return for an older cluster file. Here the present start is always the one that counts.
    */
-  long nextGeneration() throws IOException {
-    Path file = dir.resolve("dev-generation");
-    long next = 1 + (Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0);
-    PrivateFiles.replace(file, next + "\n");
-    return next;
+  void forgetEarlierStarts(ClusterConfig config) throws IOException {
+    for (ClusterConfig.Node node : config.nodes()) {
+      Files.deleteIfExists(Path.of(node.dataDir(), "roster"));
+    }
   }
 
   void announce(ClusterConfig config) {

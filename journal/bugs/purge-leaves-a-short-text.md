@@ -24,6 +24,8 @@ Earlier releases can read neither form. So the log erases and pads only once eve
 - A longer event would change every checksum after it, on six replicas and in every copy of a shard.
 - A form from which a node could work the hash out again would only be the text in disguise.
 
+An independent test of the fix, by a model, showed the same in a new cluster that takes posts before all its nodes have started. Padding from the first event is not safe yet, since nothing keeps a node of 0.9.0 out of such a cluster, and it would misread those events. A cluster file that 0.9.0 refuses would allow it.
+
 The hash and the CRC that stay have more bits than such a text. So someone with the files can still find it by a search, whatever the form, and the documents say so.
 
 ## Test

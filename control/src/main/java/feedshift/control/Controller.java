@@ -119,7 +119,7 @@ final class Controller {
   void heard(int node, ControlApi.StoreReport report, long now) {
     refresh(now);
     keeperOf(node).fleet.heard(node, report);
-    views.heard(node, report.builds());
+    views.heard(node, report);
   }
 
   void heard(ControlApi.GatewayReport report) {

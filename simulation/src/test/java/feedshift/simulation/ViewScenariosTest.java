@@ -210,7 +210,7 @@ class ViewScenariosTest {
           s.operator.command(EAST, "pause");
           views.enable(EAST, LIKES);
           s.runMillis(5000);
-          assertThat(views.status(EAST, LIKES).required("progress").asDouble()).isLessThan(1);
+          assertThat(views.status(EAST, LIKES).required("progress").asDouble()).isZero();
           s.operator.command(EAST, "resume");
           views.await(EAST, LIKES, Views::serves);
         });

@@ -4,12 +4,14 @@ import feedshift.control.fleet.Fleet;
 import feedshift.control.ledger.Ledger;
 import feedshift.control.ledger.Shard;
 import feedshift.control.verify.Verifier;
+import feedshift.core.api.ControlApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.api.ViewApi.Phase;
 import feedshift.core.api.ViewApi.State;
 import feedshift.core.api.ViewApi.States;
 import feedshift.core.config.View;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
@@ -53,14 +55,18 @@ public final class ViewKeeper {
   /** By node, its last word on the views that do not serve yet. */
   private final Map<Integer, List<ViewApi.Build>> builds = new TreeMap<>();
 
+  /** The nodes that have copies. Any other has nothing to build, and so no progress. */
+  private final BitSet holders = new BitSet();
+
   private final Map<View, Wait> waits = new EnumMap<>(View.class);
 
   public ViewKeeper(Ledger ledger) {
     this.ledger = ledger;
   }
 
-  public void heard(int node, @Nullable List<ViewApi.Build> reported) {
-    builds.compute(node, (_, _) -> reported);
+  public void heard(int node, ControlApi.StoreReport report) {
+    builds.compute(node, (_, _) -> report.builds());
+    holders.set(node, !report.copies().isEmpty());
   }
 
   /** Whether store nodes are replaying the log for a view, which must leave room for requests. */
@@ -207,7 +213,8 @@ public final class ViewKeeper {
     double progress =
         state.phase().isPartOfCopies()
             ? 1
-            : builds.keySet().stream()
+            : holders.stream()
+                .boxed()
                 .flatMap(node -> buildOn(node, state.view()))
                 .mapToDouble(ViewApi.Build::progress)
                 .average()

@@ -114,7 +114,9 @@ public final class HistoryCheck {
   public void proveIn(long era) {
     List<Copy> due = new ArrayList<>();
     for (Copy copy : copies.all()) {
-      if (copy.appliedCut() >= 0 && !copy.isProvenIn(era) && proofs.add(new Proof(copy, era))) {
+      if (copy.appliedCut() >= 0
+          && !copy.isProvenIn(era)
+          && !proofs.contains(new Proof(copy, era))) {
         due.add(copy);
       }
     }
@@ -122,17 +124,25 @@ public final class HistoryCheck {
     due.stream()
         .collect(Collectors.groupingBy(Copy::appliedCut))
         .values()
-        .forEach(alike ->
-            compareWhole(
-                alike,
-                () -> {
-                  for (Copy copy : alike) {
-                    proofs.remove(new Proof(copy, era));
-                    if (!copy.isClosed()) {
-                      copy.noteProvenIn(era);
-                    }
-                  }
-                }));
+        .forEach(alike -> prove(alike, era));
+  }
+
+  private void prove(List<Copy> alike, long era) {
+    // Reading a mark may fail, and the next round must then try again.
+    var queries = queriesFor(alike);
+    alike.forEach(copy -> proofs.add(new Proof(copy, era)));
+    // It never gives up, so it ends only once each copy has passed or is closed.
+    compare(
+        queries,
+        () -> true,
+        () -> {
+          for (Copy copy : alike) {
+            proofs.remove(new Proof(copy, era));
+            if (!copy.isClosed()) {
+              copy.noteProvenIn(era);
+            }
+          }
+        });
   }
 
   /** Puts up a copy that has been opened on another node's files. */
@@ -199,17 +209,18 @@ public final class HistoryCheck {
 
   /** They are released together, so that they can share their replay. */
   private void check(List<Copy> due) {
+    var queries = queriesFor(due);
     isChecking = true;
-    compareWhole(
-        due,
+    compare(
+        queries,
+        () -> true,
         () -> {
           isChecking = false;
           due.stream().filter(copy -> !waiting.containsKey(copy)).forEach(cuts::release);
         });
   }
 
-  /** It never gives up, so {@code then} runs only once each copy has passed or is closed. */
-  private void compareWhole(List<Copy> due, Runnable then) {
+  private Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queriesFor(List<Copy> due) {
     Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
     for (Copy copy : due) {
       if (copy.isClosed()) {
@@ -221,7 +232,7 @@ public final class HistoryCheck {
       }
     }
 
-    compare(queries, () -> true, then);
+    return queries;
   }
 
   /** Discards the copies whose marks differ from the log. */

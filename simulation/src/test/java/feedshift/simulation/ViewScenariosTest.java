@@ -210,8 +210,31 @@ class ViewScenariosTest {
           s.operator.command(EAST, "pause");
           views.enable(EAST, LIKES);
           s.runMillis(5000);
-          assertThat(views.status(EAST, LIKES).required("progress").asDouble()).isLessThan(1);
+          assertThat(views.status(EAST, LIKES).required("progress").asDouble()).isZero();
           s.operator.command(EAST, "resume");
+          views.await(EAST, LIKES, Views::serves);
+        });
+  }
+
+  @Test
+  void aBuildGivesWayToTheReplayThatReadsWaitFor() {
+    Scenario.play(
+        12,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          int list = s.east(Role.LIST)[0];
+          Set<String> calls = new HashSet<>();
+          s.clients.excusing(() -> {
+            s.cluster.kill(list);
+            views.enable(EAST, LIKES);
+            s.world.setLoss((from, _, method) -> from == list && method.equals("changes"));
+            s.world.setTap((_, _, method, _) -> calls.add(method));
+            s.cluster.start(list);
+            s.runMillis(3000);
+            assertThat(calls).doesNotContain("likes_changes");
+            s.world.setLoss((_, _, _) -> false);
+          });
           views.await(EAST, LIKES, Views::serves);
         });
   }

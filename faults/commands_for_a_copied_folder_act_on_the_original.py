@@ -34,7 +34,11 @@ def body(bin, control):
             c.up()
         until(lambda: c.checkins() != 1, 3)
         saw = c.checkins(), c.get("/v1/admin/migration")[1]["shards"][0]["state"], alive(c.node("east-row-1")["pid"])
-        return saw == (1, "idle", True), "after commands for the copy, the original counts %s check-ins of its 1, its shard is %s, and its east-row-1 runs: %s" % saw
+        return saw == (
+            1,
+            "idle",
+            True,
+        ), "after commands for the copy, the original counts %s check-ins of its 1, its shard is %s, and its east-row-1 runs: %s" % saw
 
 
 main(body)

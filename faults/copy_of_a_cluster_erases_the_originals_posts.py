@@ -21,14 +21,24 @@ def body(bin, control):
     with Cluster(bin, "--shards", "1", "--partitions", "1", env={"FEEDSHIFT_JAVA_OPTS": "-XX:TieredStopAtLevel=1"}) as c:
         c.save([checkin(1, 1, text=TEXT), checkin(1, 2, text="another post")])
         for batch in range(40):
-            c.save([dict(id=20 * batch + i + 1, actor=6, time=checkin(6, 1)["time"], type="edit", post={"author": 6, "id": 0}, text="x" * 30000) for i in range(20)])
+            c.save(
+                [
+                    dict(id=20 * batch + i + 1, actor=6, time=checkin(6, 1)["time"], type="edit", post={"author": 6, "id": 0}, text="x" * 30000)
+                    for i in range(20)
+                ]
+            )
         must(c.run("local", "down"))
         archive = os.path.join(c.top, "archive")
         os.mkdir(archive)
         edit_cluster_file(c, archive={dc: {"local_mb": 16, "folder": archive} for dc in ("east", "west")})
         c.up()
         for batch in range(40, 46):
-            c.save([dict(id=20 * batch + i + 1, actor=6, time=checkin(6, 1)["time"], type="edit", post={"author": 6, "id": 0}, text="x" * 30000) for i in range(20)])
+            c.save(
+                [
+                    dict(id=20 * batch + i + 1, actor=6, time=checkin(6, 1)["time"], type="edit", post={"author": 6, "id": 0}, text="x" * 30000)
+                    for i in range(20)
+                ]
+            )
         if not until(lambda: not glob.glob(c.dir + "/data/*/log-0/raft/*00001.log"), 60):
             raise SetUp("the first segments were not archived")
         must(c.run("local", "down"))

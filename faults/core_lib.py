@@ -1,4 +1,4 @@
-"""Steady light traffic for the scripts of the tester "core". They also need /work/shared/repro on the path, as repro/run gives it."""
+"""Steady light traffic for the scripts of partial outages."""
 
 import collections
 import itertools

@@ -8,22 +8,16 @@ Control: the list machine gets this release before it is switched on.
 
 import os
 import signal
-import subprocess
-import tempfile
 
 from fs import checkin, until
 from operator_lib import Deployed, main, say
+from release_lib import built
 from sides_lib import brief, said, start_all
 
 
 def body(bin, control):
     os.environ["FEEDSHIFT_JAVA_OPTS"] = "-XX:TieredStopAtLevel=1"
-    with tempfile.TemporaryDirectory() as folder:
-        old = os.environ.get("OLD_FEEDSHIFT")
-        if not old:
-            old = folder + "/bin/feedshift"
-            for command in ["git", "clone", "-q", ".", folder], ["git", "-C", folder, "checkout", "-q", "5f4dd7ef"], [old, "--version"]:
-                subprocess.run(command, check=True)
+    with built("5f4dd7ef") as old:
         lines = ["%s%d %s 1" % (dc[0], i, dc) for dc in ("east", "west") for i in (1, 2, 3, 4)]
         with Deployed(old, lines, "--no-tls", "--partitions", "1", "--shards", "2", "--cut-ms", "100") as c:
             c.save([checkin(i, 1) for i in range(50)], "e2")

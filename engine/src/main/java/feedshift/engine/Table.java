@@ -2,6 +2,7 @@ package feedshift.engine;
 
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.runtime.SecretHash;
 import java.util.List;
 
 /**

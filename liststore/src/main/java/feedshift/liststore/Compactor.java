@@ -1,6 +1,6 @@
 package feedshift.liststore;
 
-import feedshift.engine.SecretHash;
+import feedshift.runtime.SecretHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenCustomHashSet;
 import java.util.function.IntPredicate;

@@ -2,10 +2,10 @@ package feedshift.gateway.hot;
 
 import feedshift.core.event.Counters.Subject;
 import feedshift.core.event.PostState;
-import feedshift.engine.SecretHash;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.SecretHash;
 import java.util.Arrays;
 
 /** A reusable holder for a post, user or restaurant, with what a page shows of it. */

@@ -1,9 +1,9 @@
 package feedshift.log.identity;
 
 import feedshift.engine.CellSink;
-import feedshift.engine.SecretHash;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.runtime.SecretHash;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 

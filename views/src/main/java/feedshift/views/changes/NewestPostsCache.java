@@ -1,8 +1,8 @@
 package feedshift.views.changes;
 
 import feedshift.core.api.LogApi.Place;
-import feedshift.engine.SecretHash;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.SecretHash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
-package feedshift.engine;
+package feedshift.runtime;
 
-import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.longs.LongHash;
 import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.config.Role;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -76,17 +77,32 @@ class ShadowReadsTest {
           awaitShard(s, shard -> shard.get("verifying").asBoolean());
           assertThat(s.operator.shard(EAST, 0).get("state").asString()).isEqualTo("backfilling");
           Arrays.stream(s.east(Role.LOG)).forEach(log -> s.world.cut(log, s.east(Role.ROW)[2]));
+          long cutAt = s.world.nanoTime();
           s.operator.awaitAll(EAST, "ready");
           assertThat(s.operator.shard(EAST, 0).get("live").values()).hasSize(3);
+          long passedCut = s.operator.shard(EAST, 0).get("verified_cut").asLong();
           s.world.heal();
           s.operator.await(
               EAST,
               shards -> shards.valueStream().allMatch(shard -> shard.get("live").size() == 4));
           s.runMillis(5000);
-          assertThat(s.cluster.diary.text().lines())
-              .filteredOn(line -> line.contains("digest") && line.contains("MiB"))
-              .hasSize(4 * s.cluster.layout.shards());
+          assertThat(digests(s)).hasSizeGreaterThan(3 * s.cluster.layout.shards());
+          // A lost transfer gets a second 5 s if another is answered just before its first ends.
+          s.world.runFor(Duration.ofMillis(10_500).minusNanos(s.world.nanoTime() - cutAt));
+          assertThat(digests(s))
+              .hasSize(4 * s.cluster.layout.shards())
+              .noneMatch(line -> line.contains("failed"));
+          assertThat(s.operator.shard(EAST, 0).get("verified_cut").asLong()).isEqualTo(passedCut);
         });
+  }
+
+  private static List<String> digests(Scenario s) {
+    return s.cluster
+        .diary
+        .text()
+        .lines()
+        .filter(line -> line.contains("digest") && line.contains("MiB"))
+        .toList();
   }
 
   @Test

@@ -1,6 +1,6 @@
 # The bugs of 0.9.0, and what 0.9.1 does about them
 
-Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHANGELOG.md). This page lists the rest.
+Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHANGELOG.md). This page lists the rest. [What the fixes cost a move](runs/cost-of-0.9.1.md) has a page of its own.
 
 ## The unreleased 0.10.0
 
@@ -17,6 +17,10 @@ Its other known bugs concern features that are not in 0.9.1.
 | A refilled side serves without a stranded log | It does not wait for a drained node that was down at the order |
 | A damaged last entry | It is not repaired if several records are destroyed whole, and more than one term has passed |
 | A side stays down on its newest disks | The fix needs the link, and one member that has run since the stop |
+| An abandoned side acknowledges writes | Machines that reach no control node of the other side still do |
+| `abandon` hides mirrored events | If control's leader changes meanwhile, reads and exports can briefly lack the last ones |
+| A lone side cannot serve its log again | By reading, `refill --alone` on a side that was itself abandoned can stop the true survivor |
+| A deeper loss is never told | Two restores with no write of the batcher between them count as one |
 | A needless 409 after a restore | It still comes if either side restarted as a whole between the copy and the restore |
 | A second move serves uncompared copies | A rebuilt source that still serves does, and so do rebuilt target copies in a pause |
 | A store's history is not proven | `CopyCheck` still takes a timeout for an answer, for a moment before the new era is recorded |
@@ -41,6 +45,7 @@ Independent tests, by a model, found three more bugs that fixes had caused, whic
 - A catch-up, a surge, an import or a refill that fails others' reads, and a move that stalls writes.
 - Room for views, deletes in a full list store, and a cluster's slow first reads.
 - The live page in a second move and after `abandon`, `deploy`'s size of views, and `migrate plan` for a second move.
+- Builds that have all begun do not give way to the shards of a lost list node.
 - Slow links, a small MTU, and a follower that gets all polls.
 - Random overlaps of procedures in the simulation, erasure's 8 and 30 days after each procedure, `chaos` in CI, and the checks that were loosened before 0.9.0.
 - The caveats in the docs, and their contradictions.

@@ -151,3 +151,19 @@ Someone who had not written a change gave each verdict, by reading its diff.
 | `Nemesis` | also restarts nodes cleanly | its checks and each old fault's chance are the same, but **every fixed seed now draws other faults** |
 | `Thousand` | has 488 machines a side in place of 500 | **slightly looser.** Its author had not named the change |
 | `StoredClusterTest` | sorts the stored clusters by number. By name, `10.zip` came before `2.zip`, so one case left out the new cluster and took one with row files of version 1 | the same checks, now also of `10.zip`. Only its author has judged this |
+
+## Release 0.9.1
+
+A model that had not written a change gave each verdict.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `frozen_survivor_halts_the_refilled_side` | its set-up drops the frozen leader's packets | as strict. It still fails on 0.4.0 |
+| `LogSeatsTest` | a refill reads stranded logs with no step by the operator | as strict on the outcome |
+| the clients' scripted gateways | answer `/readyz` | as strict |
+| `ReadLimitsTest`, `ReadsIT`, `ClientIT` | an empty first page has a `top` | as strict |
+| `LostListNodeTest` | holds two row nodes back until the loss. It had failed 4 of 20 seeds on 0.9.0 | as strict, but it no longer covers a loss after all builds have begun, which cannot give way |
+| `ErasedTextTest` | a text of 8 bytes is erased | stricter |
+| `copy_of_a_cluster_erases_the_originals_posts` | follows the advice of a refusal | as strict |
+| `archive_move_keeps_a_log_node_unready` | follows the new steps for moving an archive | **weaker,** since those leave out its trigger |
+| `ShadowReadsTest`, the copy that falls behind | allows a lost transfer two timeouts, as the wire protocol does, and also checks the cut. It failed 2 of 40 seeds on 0.9.0, and 3 now | as strict on its purpose, but **up to 2.5 s looser on timing.** The old test was wrong |

@@ -24,10 +24,12 @@ def body(bin, control):
             write(c, "e1", [checkin(6, 20 * batch + i + 1, text=os.urandom(15000).hex()) for i in range(20)])
         add_logs(c, "east", "l1")
         c.must("nodes", "drain", "--role", "log", "e3")
-        c.spread()
+        # No seat moves while e1 has an older file, so l1 is sure to die without one.
+        c.spread([name for name in c.names() if name != "e1"])
         c.start("l1")
         need(until(lambda: len(glob.glob(c.archive + "/*/l1/log-0/raft/*.log.*")) > 2, 60, 0.005), "l1 archives nothing")
         c.stop("l1")
+        c.spread()
         need("has no seat" not in c.log("e3"), "the seat has moved already")
 
         def call_off():

@@ -12,7 +12,7 @@ Its other known bugs concern features that are not in 0.9.1.
 | bug | what is left |
 | --- | --- |
 | Short texts survive a purge | A post with two long ids keeps up to 7 bytes, if it was saved before all nodes had run 0.9.1 together. That includes a new cluster's first moments. Whoever has the files can also work out any text of up to 8 bytes from its hash |
-| A copy of a cluster erases its original's posts | Deployed nodes cannot tell a drill from a restore |
+| A copy of a cluster erases its original's posts | Deployed nodes cannot tell a drill from a restore. Nor can a local copy whose original has been renamed |
 | A replaced machine forms a second majority | Two replaced machines of one group still do. Two control nodes that get the older file still undo a replacement |
 | A refilled side serves without a stranded log | It does not wait for a drained node that was down at the order |
 | A damaged last entry | It is not repaired if several records are destroyed whole, and more than one term has passed |

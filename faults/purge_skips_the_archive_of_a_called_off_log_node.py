@@ -30,6 +30,7 @@ def body(bin, control):
         need(until(lambda: len(glob.glob(c.archive + "/*/l1/log-0/raft/*.log.*")) > 2, 60, 0.005), "l1 archives nothing")
         c.stop("l1")
         c.spread()
+        time.sleep(3)  # e1 takes the file over within a second
         need("has no seat" not in c.log("e3"), "the seat has moved already")
 
         def call_off():

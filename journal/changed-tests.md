@@ -167,3 +167,4 @@ A model that had not written a change gave each verdict.
 | `copy_of_a_cluster_erases_the_originals_posts` | follows the advice of a refusal | as strict |
 | `archive_move_keeps_a_log_node_unready` | follows the new steps for moving an archive | **weaker,** since those leave out its trigger |
 | `ShadowReadsTest`, the copy that falls behind | allows a lost transfer two timeouts, as the wire protocol does, and also checks the cut. It failed 2 of 40 seeds on 0.9.0, and 3 now | as strict on its purpose, but **up to 2.5 s looser on timing.** The old test was wrong |
+| `purge_skips_the_archive_of_a_called_off_log_node` | holds the new file back from one node, since its set-up raced with the move of the seat | the old set-up was wrong. The reader asked for a wait for that file, which it now has. It still fails on 0.9.0 |

@@ -15,7 +15,8 @@ The west lost control, saved more events, died and was abandoned. The east had m
 ## Fix
 
 Control records the abandonment, and tells its nodes of it only once the visible cut holds all that was mirrored. Otherwise an export just after the command would still be short.
-A leader that takes over in between tells them at once, and its cut follows a moment later. `abandon` refuses while the other side's events still arrive.
+In 0.9.1, a leader that took over in between told them at once, so an export could be short and a session could get 409. Since 0.9.2, each leader says in a new last field of the state that it has yet to see those events visible. Until one has, gateways answer as in a partition, and the command waits. A gateway that has heard it once does not go back at the next change of leader.
+`abandon` refuses while the other side's events still arrive.
 While the peer is abandoned, every cut takes all that is mirrored, which also mends a cluster that release 0.9.0 left so.
 
 Nobody knows in which order the lost side showed those events, so one cut takes them all. That has two costs. If they are seconds of work for the stores, reads get 503 for that long.
@@ -24,3 +25,4 @@ And if one partition's mirror was further than another's, an event may be shown 
 ## Test
 
 `AbandonedSideTest.whatWasMirroredIsShownAndExportedFromTheFirstMoment` and `faults/abandon_hides_events_that_were_mirrored.py`.
+`SurvivorTest.aLeaderThatTakesOverInMidAbandonHidesNothingThatWasMirrored` has the change of leader.

@@ -14,7 +14,7 @@ The fix for refreshes across an `abandon` made the survivor count as behind, and
 
 ## Fix
 
-Only the guard that is given for an abandoned side's posts waits for the refill. It has the value 1, so the format stays the same. A busy feed may now get a 410 every 150 s in the first five minutes after an `abandon`. Later, a lone survivor's chains go by the clock, so an outage of its own counts toward their two minutes.
+Only the guard that is given for an abandoned side's posts waits for the refill. It has the value 1, so the format stays the same. A busy feed may now get a 410 every 150 s in the first five minutes after an `abandon`. Later, a lone survivor's chains went by the clock, so [its own outages counted](survivors-outage-counts-toward-a-refresh.md) toward their two minutes.
 
 ## Test
 

@@ -24,3 +24,5 @@ The cost is that the whole history is written again, on disks that still hold th
 ## Test
 
 `LoneRefillTest`, and in `faults`: `lone_side_on_copies_a_second_apart_never_serves.py`, `lone_side_that_loses_controls_disks_never_gives_its_log_back.py` and `survivor_that_loses_controls_disks_goes_on_alone.py`.
+
+This fix let [an abandoned side stop the survivor](lone-refill-outranks-the-survivor.md).

@@ -89,6 +89,9 @@ final class Warden {
   /** On the leader, the origin before an abandonment that is yet to be announced. */
   private @Nullable Origin beforeAbandonment;
 
+  /** Whether this leader has seen all of an abandoned side's mirrored events become visible. */
+  private boolean showsMirrored;
+
   private Refilling refilling;
   private Rewind rewind;
 
@@ -207,6 +210,7 @@ final class Warden {
 
   /** Call once all mirrored events are visible, since gateways then take the cut to be complete. */
   void announceAbandonment() {
+    showsMirrored = true;
     beforeAbandonment = null;
   }
 
@@ -243,6 +247,7 @@ final class Warden {
 
   void leading(boolean leading) {
     leads = leading;
+    showsMirrored = false;
     beforeAbandonment = null;
     leadsSince = now();
     isRecording = false;
@@ -264,6 +269,7 @@ final class Warden {
 
   /** The ledger has taken a new origin. */
   void committed() {
+    showsMirrored = false;
     if (beforeAbandonment != null
         && Objects.requireNonNull(ledger.origin()).version() > beforeAbandonment.version() + 1) {
       beforeAbandonment = null;
@@ -339,7 +345,8 @@ final class Warden {
         peerEras.eras(),
         ledger.peerRecords(),
         peerEras.ageMillis(now()),
-        peerEras.servedIn());
+        peerEras.servedIn(),
+        DcState.isAbandoned(origin.peer()) && phase(origin) == Phase.SERVING && !showsMirrored);
   }
 
   boolean otherSideReadsEras() {

@@ -62,7 +62,7 @@ public final class AbandonCommand implements Callable<Integer> {
   private boolean tryToAbandon(Probe probe) {
     isHeard = probe.abandonPeerOf(gone.other());
     DcState state = probe.state(gone.other());
-    return state != null && DcState.isAbandoned(state.peerLineage());
+    return state != null && state.hasGoneOnAlone();
   }
 
   private Failure whyNot(Probe probe) {
@@ -73,7 +73,7 @@ public final class AbandonCommand implements Callable<Integer> {
     if (!state.isServing()) {
       return Failure.failed(state.why());
     }
-    if (!isHeard) {
+    if (!isHeard || state.mayHideMirrored()) {
       return Failure.failed(
           "the %1$s goes on alone once it shows all events that it has from the %2$s. Check that the nodes of the %1$s are ready and run this release, and run this again"
               .formatted(gone.other(), gone));

@@ -1,14 +1,36 @@
 package feedshift.core.api;
 
+import feedshift.core.api.DcState.Refill;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * What decides which data center goes on, when the two do not name each other's histories.
  *
  * @param peer as {@link DcState#peerLineage}
  * @param refills how many refills of either side it knows of
+ * @param isLone whether it abandoned the other side by a refill that had no source
  */
-public record Precedence(long lineage, long peer, int refills) {
+public record Precedence(long lineage, long peer, int refills, boolean isLone) {
+  /** A refill with no source counts as one of each side. */
+  private static final int REFILLS_OF_A_LONE_ONE = 2;
+
   private static final String ABANDONED = "it was abandoned";
   private static final String REFILLED = "its data is from before a refill";
+
+  public static Precedence of(long lineage, long peer, List<Refill> refills) {
+    return new Precedence(
+        lineage, peer, refills.size(), DcState.isAbandoned(peer) && endsWithALoneOne(refills));
+  }
+
+  /** Such a refill keeps no position of either side, not even those that earlier ones kept. */
+  private static boolean endsWithALoneOne(List<Refill> refills) {
+    return refills.size() >= REFILLS_OF_A_LONE_ONE
+        && refills.get(refills.size() - REFILLS_OF_A_LONE_ONE).dc() != refills.getLast().dc()
+        && refills.stream()
+            .flatMapToLong(it -> Arrays.stream(it.kept()))
+            .allMatch(kept -> kept == 0);
+  }
 
   /** Whether it has recorded the other's lineage. */
   public boolean names(Precedence other) {
@@ -29,12 +51,27 @@ public record Precedence(long lineage, long peer, int refills) {
     if (!isKinOf(other) || other.names(this) || other.peer == 0) {
       return false;
     }
-    return isTiedWith(other) ? lineage < other.lineage : refills <= other.refills;
+    if (!isTiedWith(other)) {
+      return refills <= other.refills;
+    }
+    return defersTo(other) == other.defersTo(this) ? lineage < other.lineage : defersTo(other);
   }
 
-  /** Whether each has gone on without the other, and nothing says which one is right. */
+  /**
+   * Nobody witnesses a refill with no source, so it gains no rank over a side that had gone on
+   * without its old logs.
+   */
+  private boolean defersTo(Precedence other) {
+    return isLone
+        && (DcState.isAbandoned(other.peer) || other.refills > refills - REFILLS_OF_A_LONE_ONE);
+  }
+
+  /** Whether each has gone on without the other, and the count of refills cannot decide. */
   public boolean isTiedWith(Precedence other) {
-    return refills == other.refills && peer != 0 && !names(other) && !other.names(this);
+    return (refills == other.refills || defersTo(other) || other.defersTo(this))
+        && peer != 0
+        && !names(other)
+        && !other.names(this);
   }
 
   /** The reason to give for a side that this one has left behind. Control's log stores it. */

@@ -181,7 +181,8 @@ public final class DcWatch {
     }
   }
 
-  private void take(DcState heard) {
+  private void take(DcState answer) {
+    DcState heard = answer.following(served);
     DcState held = state;
     boolean isOlder =
         held != null && held.lineage() == heard.lineage() && held.version() > heard.version();
@@ -198,7 +199,7 @@ public final class DcWatch {
     askedNanos = pollNanos;
     pollAgain(
         heard.isServing()
-            ? heard.isLinked() || DcState.isAbandoned(heard.peerLineage())
+            ? heard.isLinked() || heard.hasGoneOnAlone()
             : heard.phase() == DcState.Phase.STOPPED);
   }
 

@@ -108,6 +108,6 @@ final class PeerWatch {
   }
 
   private static Precedence precedenceOf(DcState state) {
-    return new Precedence(state.lineage(), state.peerLineage(), state.refills().size());
+    return Precedence.of(state.lineage(), state.peerLineage(), state.refills());
   }
 }

@@ -137,7 +137,8 @@ final class CompleteTimesLink {
       owner.heard(
           new CompleteTimes(
               median(known, CompleteTimes::abroad).abroad(),
-              median(known, times -> times.ticks()[0]).ticks()));
+              median(known, times -> times.ticks()[0]).ticks(),
+              median(known, times -> times.awaitedTicks()[0]).ticksAlone()));
     }
     words.values().stream()
         .map(Word::catchUp)

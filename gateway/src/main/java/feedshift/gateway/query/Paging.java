@@ -80,8 +80,15 @@ public final class Paging {
     Coverage seen = newerThan == null ? null : newerThan.seen();
     had = seen == null && newerThan != null ? new Coverage(newerThan.place()) : seen;
     horizonByClock = horizonAt(time.nowMillis(), seen);
-    horizon =
-        reloadAt != 0 ? horizonByClock : horizonAt(time.nowMillis() - time.lostMillis(), seen);
+    horizon = horizonAt(time.nowMillis() - uncountedMillis(reloadAt, time), seen);
+  }
+
+  /** A reload makes up for lost time, but the one after a refill may never come. */
+  private static long uncountedMillis(long reloadAt, RefreshClock.Reading time) {
+    if (reloadAt == AFTER_REFILL) {
+      return time.lostAloneMillis();
+    }
+    return reloadAt == 0 ? time.lostMillis() : 0;
   }
 
   private static Problem reload(String why) {

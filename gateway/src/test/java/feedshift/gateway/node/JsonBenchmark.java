@@ -79,7 +79,8 @@ final class JsonBenchmark {
                   new Query.Page(
                       FeedKind.HOME,
                       1,
-                      new Paging(50, null, null, new RefreshClock.Reading(TIME, 0, false, false)),
+                      new Paging(
+                          50, null, null, new RefreshClock.Reading(TIME, 0, false, false, 0)),
                       false),
                   row,
                   0,

@@ -1,0 +1,211 @@
+package feedshift.simulation;
+
+import static feedshift.core.config.Dc.EAST;
+import static feedshift.core.config.Dc.WEST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.control.ledger.PeerApi;
+import feedshift.core.api.ControlApi;
+import feedshift.core.api.DcApi;
+import feedshift.core.api.DcState;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
+import feedshift.runtime.Method;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The east goes on without the west, whatever then happens to either. */
+class SurvivorTest {
+  private static final String POSTS = Scenario.OF_AUTHOR + "/posts";
+  private static final Http.Call EXPORT =
+      new Http.Call("GET", "/v1/admin/export", "admin", null, new byte[0]);
+
+  private final SimWorld world = new SimWorld(1);
+  private final Cluster cluster = new Cluster(world, Shape.plain(64 << 20), new Diary(world));
+  private final App app = new App(cluster);
+
+  @BeforeEach
+  void start() {
+    runSeconds(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anAbandonedSideThatRefillsItselfGivesWay(int times) {
+    write(WEST, 1);
+    runSeconds(1);
+    cluster.cutLink();
+    abandonTheWest();
+    String survivors = write(EAST, 2);
+    for (int time = 0; time < times; time++) {
+      refillTheWestAlone();
+    }
+    assertTheWestGivesWay(survivors, write(WEST, 3));
+  }
+
+  @Test
+  void disksFromBeforeARefillThatRefillThemselvesGiveWay() {
+    write(WEST, 1);
+    runSeconds(1);
+    Disks old = Disks.of(cluster);
+    refillTheWest();
+    cluster.cutLink();
+    String survivors = write(EAST, 2);
+    old.putBack(cluster.nodes(WEST));
+    refillTheWestAlone();
+    assertTheWestGivesWay(survivors, write(WEST, 3));
+  }
+
+  private void assertTheWestGivesWay(String survivors, String losers) {
+    world.heal();
+    runSeconds(8);
+    Http.Reply east = app.once(EAST, read(survivors));
+    assertThat(east.status()).as(east::text).isEqualTo(200);
+    assertThat(app.once(WEST, read(null)).text()).contains("the west has stopped");
+    assertThat(app.once(EAST, read(losers)).status()).isIn(409, 503);
+
+    refillTheWest();
+    for (Dc dc : Dc.values()) {
+      assertThat(app.answer(dc, read(survivors)).json().path("entries")).hasSize(3);
+      assertThat(app.counter(dc, Scenario.OF_AUTHOR, "photos")).isEqualTo(3);
+      Http.Reply told = app.answer(dc, read(losers));
+      assertThat(told.status()).isEqualTo(409);
+      assertThat(app.answer(dc, read(sessionOf(told))).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aLeaderThatTakesOverInMidAbandonHidesNothingThatWasMirrored() {
+    cluster.kill(cluster.nodes(WEST, Role.CONTROL));
+    String session = write(WEST, 1);
+    runSeconds(1);
+    cluster.kill(cluster.nodes(WEST));
+    runSeconds(12);
+    int[] control = cluster.nodes(EAST, Role.CONTROL);
+    int leader = controlsLeader();
+
+    world.setLoss((_, _, method) ->
+        method.equals(ControlApi.LOG_REPORT.name()) || method.contains("forward"));
+    cluster.clients.send(leader, DcApi.ABANDON_PEER, Method.NONE);
+    world.runFor(Duration.ofMillis(100));
+    cluster.stop(leader);
+    runSeconds(2);
+    assertThat(DcState.isAbandoned(cluster.askControl(EAST, DcApi.STATE).peerLineage())).isTrue();
+
+    Http.Reply early = app.once(EAST, EXPORT);
+    assertThat(early.status() != 200 || early.text().contains("photo")).as(early::text).isTrue();
+    assertThat(app.once(EAST, read(session)).status()).isNotEqualTo(409);
+
+    world.setLoss((_, _, _) -> false);
+    cluster.start(control);
+    runSeconds(5);
+    assertThat(app.once(EAST, read(session)).json().path("entries")).hasSize(1);
+    assertThat(app.once(EAST, EXPORT).text()).contains("photo");
+
+    cluster.stop(controlsLeader());
+    for (int look = 0; look < 100; look++) {
+      world.runFor(Duration.ofMillis(20));
+      assertThat(app.once(EAST, read(null)).headerMap()).doesNotContainKey("Feedshift-Behind");
+    }
+  }
+
+  /**
+   * The post is only seconds late, but for the outage that held it up. The gateways restart in it.
+   */
+  @Test
+  void aLaterOutageOfItsOwnDoesNotCountTowardARefreshsTwoMinutes() {
+    cluster.kill(cluster.nodes(WEST));
+    abandonTheWest();
+    runSeconds(310);
+    app.save(EAST, App.each(1, 1100, id -> post(id, Duration.ofSeconds(200))));
+    runSeconds(3);
+    String top = app.get(EAST, POSTS).json().required("top").asString();
+    String heldUp = post(2000, Duration.ZERO);
+
+    cluster.kill(cluster.nodes(EAST));
+    runSeconds(180);
+    cluster.start(cluster.nodes(EAST));
+    cluster.vouch(EAST);
+    app.save(EAST, post(2001, Duration.ZERO));
+    runSeconds(3);
+    top = app.get(EAST, POSTS + "?newer_than=" + top).json().required("top").asString();
+    app.save(EAST, heldUp);
+    runSeconds(3);
+
+    Http.Reply refresh = app.get(EAST, POSTS + "?newer_than=" + top);
+    assertThat(refresh.json().findValuesAsString("id")).containsExactly("2000");
+  }
+
+  private int controlsLeader() {
+    int[] leader = {-1};
+    for (int node : cluster.nodes(EAST, Role.CONTROL)) {
+      cluster.clients.call(
+          node,
+          PeerApi.NEWEST_CUT,
+          Method.NONE,
+          Cluster.CLIENT_TIMEOUT,
+          _ -> leader[0] = node,
+          _ -> {});
+    }
+    world.runUntil(() -> leader[0] >= 0, Cluster.CLIENT_TIMEOUT);
+    return leader[0];
+  }
+
+  private void abandonTheWest() {
+    runSeconds(12);
+    cluster.askControl(EAST, DcApi.ABANDON_PEER);
+    assertThat(DcState.isAbandoned(cluster.askControl(EAST, DcApi.STATE).peerLineage())).isTrue();
+  }
+
+  private void refillTheWest() {
+    cluster.refill(WEST);
+    cluster.awaitReady(Duration.ofSeconds(90));
+    runSeconds(3);
+  }
+
+  /** Does what {@code feedshift refill --alone} does. */
+  private void refillTheWestAlone() {
+    int[] west = cluster.nodes(WEST);
+    DcState before = cluster.askControl(WEST, DcApi.STATE);
+    cluster.refill(west, DcState.drawSuccessor(world.random(), before.lineage()));
+    cluster.askControl(WEST, DcApi.STATE);
+    cluster.askControl(
+        WEST, DcApi.REFILL_ALONE, new DcApi.Past(before.peerLineage(), before.refills().size()));
+    cluster.await(
+        () -> Arrays.stream(west).allMatch(cluster::isReady),
+        Duration.ofSeconds(60),
+        () -> "the west is not ready");
+  }
+
+  private void runSeconds(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  /** Returns the session. */
+  private String write(Dc dc, int id) {
+    Http.Reply reply = app.answer(dc, App.write(List.of(app.photo(AUTHOR, id))));
+    assertThat(reply.status()).isEqualTo(200);
+    return sessionOf(reply);
+  }
+
+  private String post(long id, Duration age) {
+    return "{\"actor\":%d,\"id\":%d,\"time\":%d,\"type\":\"checkin\",\"restaurant\":7}"
+        .formatted(AUTHOR, id, cluster.wallMillis() - age.toMillis());
+  }
+
+  private static Http.Call read(@Nullable String session) {
+    return new Http.Call("GET", POSTS, "app", session, new byte[0]);
+  }
+
+  private static String sessionOf(Http.Reply reply) {
+    return reply.headerMap().get("Feedshift-Session");
+  }
+}

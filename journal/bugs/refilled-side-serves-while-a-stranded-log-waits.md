@@ -18,7 +18,7 @@ The order of a refill names the log nodes that take part, and each stores that l
 
 Before that point, a partition took any restore from a replica's node, so an import through a gateway on that node could pass older events. It now takes only those that are marked as coming from an old log.
 
-A drained node that dies during a refill must now be started or replaced. One that is down beforehand is not waited for, since it may be gone for good. The command names it, and its events are saved when it starts.
+A drained node that dies during a refill must now be started or replaced. One that was down beforehand [was not waited for](refill-passes-over-a-drained-node-that-is-down.md).
 There is a new call and a new small file, and two messages gained a last field. A refill must end before an upgrade from 0.9.0 begins.
 
 ## Test

@@ -141,6 +141,8 @@ final class SeatChanges {
       leftovers().stream()
           .filter(Leftover::isFolder)
           .forEach(folder -> tasks.add(clear(folder, loop)));
+      fence.noteClearedLogs(
+          tasks.isEmpty() && replicas.all().isEmpty() && !layout.hasLogWork(host.node()));
       work = String.join(", ", tasks);
     } catch (UncheckedIOException | ForeignData e) {
       work = "its disk fails: " + e.getMessage();

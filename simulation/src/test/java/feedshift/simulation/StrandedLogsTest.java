@@ -124,6 +124,25 @@ class StrandedLogsTest {
     assertPhotosInBoth(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRefillNeedsADrainedNodeUntilItHasClearedItsLogs(boolean hasCleared) {
+    if (hasCleared) {
+      Reseating reseating = new Reseating(cluster);
+      reseating.useOnly(Dc.WEST, holders);
+      reseating.finish();
+      world.runFor(Duration.ofMillis(300));
+      cluster.kill(cluster.nodes(Dc.WEST));
+      IntStream.of(cluster.nodes(Dc.WEST)).forEach(node -> world.disk(node).wipe());
+    } else {
+      moveSeatAndLoseTheHoldersDisks();
+    }
+    cluster.start(holders);
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.files.layoutOf(holders[0]).mayHoldLog(giver)).isEqualTo(!hasCleared);
+  }
+
   /** A leader of release 0.9.0 never answers that comparison. */
   @Test
   void aDrainIsUndoneWhileTheGivenLogIsStillBeingCompared() {

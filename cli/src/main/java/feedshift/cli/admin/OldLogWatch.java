@@ -9,6 +9,7 @@ import feedshift.core.api.LogApi.OldLog;
 import feedshift.core.api.LogApi.OldLogOrders;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.runtime.Refused;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** During a refill, names the old logs that cannot be taken, or passes on the operator's word. */
@@ -46,9 +48,35 @@ final class OldLogWatch {
 
   private final Map<Pending, Deadline> stuck = new HashMap<>();
   private final Set<Pending> decided = new HashSet<>();
+  private boolean hasPassedOverNodes;
 
   static boolean isAnyPending(Probe probe, List<Node> nodes) {
     return !pending(probe, nodes).isEmpty();
+  }
+
+  /** Call before the order. Nodes on empty disks take a moment to learn who has no log left. */
+  void requireEveryHolder(Probe probe, List<Node> running, Dc dc) {
+    Deadline.after(PATIENCE).await(() -> silentHolders(probe, running, dc).isEmpty());
+    String silent = silentHolders(probe, running, dc);
+    hasPassedOverNodes = !silent.isEmpty();
+    if (hasPassedOverNodes && !acceptsLoss) {
+      throw new Failure(
+          Failure.UNREACHABLE,
+          "these drained log nodes do not answer, and may still hold acknowledged events: %s. Start them, and run this again. If their disks are gone or have no log, add --accept-loss"
+              .formatted(silent));
+    }
+    if (hasPassedOverNodes) {
+      System.out.printf(
+          "Going on without %s. Any log there is read when its node starts.%n", silent);
+    }
+  }
+
+  private static String silentHolders(Probe probe, List<Node> running, Dc dc) {
+    Layout layout = probe.layoutOf(dc);
+    return IntStream.of(layout.nodes(dc, Role.LOG))
+        .filter(node -> layout.mayHoldLog(node) && !running.contains(layout.node(node)))
+        .mapToObj(layout::nameOf)
+        .collect(Collectors.joining(", "));
   }
 
   /** Fails once every old log that is left needs a decision which the options do not give. */
@@ -68,7 +96,7 @@ final class OldLogWatch {
   }
 
   boolean hasAcceptedLoss() {
-    return !decided.stream().allMatch(this::isTrusted);
+    return hasPassedOverNodes || !decided.stream().allMatch(this::isTrusted);
   }
 
   private boolean isTrusted(Pending old) {

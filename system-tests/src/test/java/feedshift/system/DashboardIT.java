@@ -15,17 +15,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
 @UsesSharedCluster
-class DashboardIT {
+class DashboardIT extends InABrowser {
   private final Cluster cluster;
-  private ChromeDriver browser;
 
   DashboardIT(Cluster cluster) {
     this.cluster = cluster;
@@ -117,7 +113,26 @@ class DashboardIT {
       awaitCount(".node.healthy", 3);
       awaitCount("#west", 0);
       awaitCount("#findings .is-bad", 0);
+      click("[data-action=rollback]");
+      assertThat(count("#confirm[open]")).isZero();
+      eventually(() -> assertThat(text("#outcome")).contains("no list store to go back to"));
     }
+  }
+
+  @Test
+  void aDialogClosesWhenItsTokenIsRemoved() {
+    String token =
+        cluster.command("tokens", "add", "hands", "--scope=admin").succeeded().out().strip();
+    eventually(() -> cluster.east().withToken(token).get("/v1/admin/token").ok());
+    browser = openBrowser();
+    browser.get(cluster.east().url() + "/dashboard");
+    signIn(token);
+    awaitCount("#east .shard.idle", Cluster.SHARDS);
+    click("[data-action=start]");
+    awaitCount("#confirm[open]", 1);
+    cluster.command("tokens", "remove", "hands").succeeded();
+    eventually(() -> assertThat(text("#sign-in-error")).contains("the token is wrong"));
+    assertThat(count("#confirm[open]")).isZero();
   }
 
   @Test
@@ -257,6 +272,7 @@ class DashboardIT {
     confirm("rollback", "east: 0", "a list node is down");
     awaitCount("#east .shard.rolling_back", Cluster.SHARDS);
     eventually(() -> assertThat(text("#east .headline")).matches("0%\\s+the rollback waits"));
+    assertThat(cluster.shards("east", "progress")).map(Double::valueOf).containsOnly(0.0);
     click("[data-action=pause]");
     eventually(() -> assertThat(text("#outcome")).contains("pause does not stop the rollback"));
     awaitCount(".about-unpaused-rollback.in-east", 1);
@@ -279,6 +295,9 @@ class DashboardIT {
       eventually(() -> assertThat(text("#audit")).containsPattern("limit 10%\\s+all"));
       awaitCount(".about-paused.in-west", 1);
       assertThat(leftOf(".about-paused.in-west")).isCloseTo(leftOf("#west"), within(2.0));
+      click("#east .shard:first-child");
+      browser.findElement(By.id("percent")).sendKeys("\n");
+      eventually(() -> assertThat(text("#outcome")).contains("not only the picked ones"));
     } finally {
       cluster.ask("limit", "{\"percent\":100}");
     }
@@ -446,10 +465,6 @@ class DashboardIT {
     return ((Number) browser.executeScript(script, selector)).doubleValue();
   }
 
-  private int count(String selector) {
-    return browser.findElements(By.cssSelector(selector)).size();
-  }
-
   private void holdAllAtReady() {
     cluster.ask("start", "{\"cutover\":false}");
     open();
@@ -461,56 +476,5 @@ class DashboardIT {
     browser = openBrowser();
     browser.get(cluster.east().url() + "/dashboard");
     signIn(cluster.adminToken());
-  }
-
-  private void confirm(String action, String... shown) {
-    click("[data-action=" + action + "]");
-    assertThat(text("#confirm[open]")).contains(shown);
-    click("#confirm-yes");
-  }
-
-  private void signIn(String token) {
-    browser.findElement(By.id("token")).sendKeys(token + "\n");
-  }
-
-  private void click(String selector) {
-    awaitCount("[aria-busy=true]", 0);
-    awaitCount(selector, 1);
-    browser.findElement(By.cssSelector(selector)).click();
-  }
-
-  /** Read in one step, since the page replaces elements as it refreshes. */
-  private String text(String selector) {
-    return (String)
-        browser.executeScript(
-            "return document.querySelector(arguments[0])?.innerText ?? ''", selector);
-  }
-
-  private void awaitCount(String selector, int count) {
-    eventually(() -> assertThat(count(selector)).as(selector).isEqualTo(count));
-  }
-
-  private static ChromeDriver openBrowser() {
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(Shell.onPath("chromium"))
-            .addArguments(
-                "--headless",
-                "--window-size=1440,1200",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-dev-shm-usage",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise
-    }
-    return new ChromeDriver(
-        new ChromeDriverService.Builder()
-            .usingDriverExecutable(Shell.onPath("chromedriver"))
-            .build(),
-        options);
   }
 }

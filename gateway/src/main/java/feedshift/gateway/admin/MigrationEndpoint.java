@@ -233,6 +233,9 @@ public final class MigrationEndpoint {
       writeShards(json.name("source_shards"), reshard.sourceShards());
       json.endObject();
     }
+    if (node.hasAbandonedPeer()) {
+      json.name("abandoned").string(node.dc().other().toString());
+    }
     json.name("version").number(status.version());
     json.name(LAST_COMMAND).number(CommandOrder.lastIn(status.audit()));
     json.name("age_ms").number((node.host().nanoTime() - seen.atNanos()) / 1_000_000);
@@ -281,7 +284,10 @@ public final class MigrationEndpoint {
     json.name("epoch").number(status.epoch());
     json.name("state").string(status.state().name().toLowerCase(Locale.ROOT));
     json.name("goal").string(status.goal().name().toLowerCase(Locale.ROOT));
-    json.name("progress").decimal(status.progress()).name("entries").number(status.entries());
+    // A node that is down has rebuilt nothing, whatever it reported last.
+    boolean isStuck = status.state() == ControlApi.ShardState.ROLLING_BACK && status.blocked();
+    json.name("progress").decimal(isStuck ? 0 : status.progress());
+    json.name("entries").number(status.entries());
     json.name("paused").bool(status.paused()).name("detail").string(status.detail());
     writeNames(json.name("holders"), status.holders());
     writeNames(json.name("live"), status.live());

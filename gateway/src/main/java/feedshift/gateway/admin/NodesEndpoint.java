@@ -106,10 +106,11 @@ public final class NodesEndpoint {
             exchange.fail(new Problem(503, name + " did not answer: " + refusal.getMessage())));
   }
 
-  private static void write(JsonOut json, ClusterConfig.Node node, boolean up, NodeApi.Info info) {
+  private void write(JsonOut json, ClusterConfig.Node node, boolean up, NodeApi.Info info) {
     json.beginObject().name("name").string(node.name()).name("roles").beginArray();
     node.roles().forEach(role -> json.string(role.toString()));
     json.endArray().name("up").bool(up).name("ready").bool(info.ready());
+    json.name("drained").bool(layout.config().isDrained(node));
     json.name("release").string(info.release());
     json.name("cores").number(node.cores()).name("cpu_ms").number(info.cpuMillis());
     json.name("resident_bytes")

@@ -2,6 +2,7 @@
 //
 // A command is sent only for the shards that one of its effects fits, and the first that fits names
 // the shard. An effect with `asks` needs a confirmation. `otherwise` says why none may fit.
+// `refusal` says why a data center would not take the command at all.
 // Under an open dialog, a shard may pass from one effect to another of the same `kind`.
 
 import { isOnWayBack } from "./datacenter.js";
@@ -101,6 +102,7 @@ export const ACTIONS = {
     otherwise: "none of these shards is on the row store and still to be finished",
   },
   rollback: {
+    refusal: (dc) => dc.whyNoWayBack,
     effects: [
       {
         fits: (shard) => isIn(shard, "finished"),
@@ -113,7 +115,7 @@ export const ACTIONS = {
     ],
     warnings: [
       {
-        fits: (shard, dc) => shard.serving === "row" && dc.liveCopies(shard, "list") === 0 && dc.isAListNodeDown,
+        fits: (shard, dc) => shard.serving === "row" && dc.liveCopies(shard, "list") === 0 && dc.isWayBackDown,
         text: "Careful: a list node is down. The shards that it holds stay on the row store until it has started and rebuilt them.",
       },
     ],

@@ -11,10 +11,11 @@ export const token = {
 
 /** A call that failed. Its status is 0 if nothing came back. */
 export class Failure extends Error {
-  constructor(status, detail, field = "") {
+  constructor(status, detail, field = "", answeredBy = "") {
     super(detail);
     this.status = status;
     this.field = field;
+    this.answeredBy = answeredBy;
   }
 }
 
@@ -35,7 +36,7 @@ export async function call(path, parameters, command, headers = {}) {
   } catch {
     throw new Failure(0, "the gateway that served this page does not answer");
   }
-  if (!response.ok) throw new Failure(response.status, answer.detail, answer.field);
+  if (!response.ok) throw new Failure(response.status, answer.detail, answer.field, response.headers.get("Feedshift-Dc"));
   const answeredBy = response.headers.get("Feedshift-Dc") ?? answer.dc ?? parameters.dc;
   if (parameters.dc && answeredBy !== parameters.dc) throw new Failure(421, `the ${answeredBy} answered in its place`);
   return answer;

@@ -30,7 +30,7 @@ export function wireCommands(dcs, selection) {
     isBusy = false;
   };
   byId("selection").addEventListener("click", () => selection.clear());
-  byId("limit").addEventListener("submit", inTurn(() => showOutcomes(picked().map(sendLimit))));
+  byId("limit").addEventListener("submit", inTurn(() => showOutcomes(picked().map((dc) => sendLimit(dc, selection)))));
   for (const button of document.querySelectorAll("[data-action]")) {
     button.addEventListener("click", inTurn(() => steer(button, picked(), selection)));
   }
@@ -40,7 +40,7 @@ async function steer(button, dcs, selection) {
   const name = button.dataset.action;
   const rules = ACTIONS[name === "start" && byId("hold").checked ? "hold" : name];
   const plans = dcs.map((dc) => plan(dc, rules, selection));
-  const question = dcs[0]?.say(describe(plans, rules));
+  const question = dcs.find((dc) => !dc.isStale)?.say(describe(plans, rules));
   if (!question || (await confirmed(`${button.textContent}?`, question))) {
     await showOutcomes(plans.map((each) => send(each, name, rules)));
   }
@@ -76,13 +76,14 @@ function noteRecorded(dc, words, verified = []) {
 
 const fateOf = (failure) => `${[0, 503].includes(failure.status) ? "may or may not be recorded" : "was refused"}: ${failure.message}`;
 
-async function sendLimit(dc) {
+async function sendLimit(dc, selection) {
   const percent = byId("percent").valueAsNumber;
   const trouble = (text) => element("span", "bad", `${dc.name}: limit ${text}`);
   if (dc.isStale || !dc.status) return trouble(UNREACHED);
   try {
     const isRecorded = await record(dc, "limit", { percent });
-    return isRecorded ? noteRecorded(dc, `limit ${percent}% is recorded`) : trouble("did nothing, since another command came first");
+    const scope = selection.isEmpty ? "" : " for all its shards, not only the picked ones";
+    return isRecorded ? noteRecorded(dc, `limit ${percent}% is recorded${scope}`) : trouble("did nothing, since another command came first");
   } catch (failure) {
     return trouble(fateOf(failure));
   }
@@ -92,7 +93,8 @@ async function sendLimit(dc) {
 function plan(dc, rules, selection) {
   const effectOn = (shard) => rules.effects.find((effect) => effect.fits(shard));
   const known = dc.isStale ? [] : (dc.status?.shards ?? []);
-  const shards = known.filter((shard) => selection.covers(dc.name, shard.shard) && effectOn(shard));
+  const refusal = known.length > 0 && rules.refusal?.(dc);
+  const shards = known.filter((shard) => !refusal && selection.covers(dc.name, shard.shard) && effectOn(shard));
   // A shard may make progress under an open dialog, as long as all of this stays the same.
   const gist = (shard) => {
     const warned = rules.warnings?.map(({ fits }) => Boolean(fits(shard, dc)));
@@ -102,8 +104,9 @@ function plan(dc, rules, selection) {
   const shown = new Map(shards.map((shard) => [shard.shard, gist(shard)]));
   // A colleague's commands may have taken a shard away and back to where it looks the same.
   const lastSeen = dc.status?.audit.at(-1);
-  const isAsShown = (number) => gist(dc.status.shards[number]) === shown.get(number) && !dc.wasSteeredSince(lastSeen, number);
-  return { dc, shards, effectOn, isAsShown, isBlind: known.length === 0 };
+  const { target } = dc;
+  const isAsShown = (number) => dc.target === target && gist(dc.status.shards[number]) === shown.get(number) && !dc.wasSteeredSince(lastSeen, number);
+  return { dc, shards, effectOn, isAsShown, refusal, isBlind: known.length === 0 };
 }
 
 /** What to ask the operator, or "" if no effect needs asking. */
@@ -124,15 +127,17 @@ function describe(plans, rules) {
     ...paragraph("These go on too, and stay on their store.", (shard, { effectOn }) => !effectOn(shard).asks),
     ...(rules.warnings ?? []).flatMap(({ text, fits }) => paragraph(text, (shard, { dc }) => fits(shard, dc))),
     ...plans.filter((each) => each.isBlind).map(({ dc }) => `Nothing is sent to ${dc.name}, which cannot be reached.`),
+    ...plans.filter((each) => each.refusal).map(({ dc, refusal }) => `Nothing is sent to ${dc.name}, since ${refusal}.`),
   ].join("\n\n");
 }
 
 /** Returns the outcomes to show. */
-async function send({ dc, shards, isAsShown, isBlind }, name, rules) {
+async function send({ dc, shards, isAsShown, refusal, isBlind }, name, rules) {
   const outcome = (tone, text) => element("span", tone, `${dc.name}: ${name} ${text}`);
   // A command sent into a cut link might arrive long after the operator has changed their mind.
   if (isBlind || dc.isStale) return [outcome("bad", UNREACHED)];
-  if (shards.length === 0) return [outcome("warn", `did nothing: ${rules.otherwise}`)];
+  if (refusal) return [outcome("bad", `was not sent, since ${refusal}`)];
+  if (shards.length === 0) return [outcome("warn", `did nothing: ${dc.say(rules.otherwise)}`)];
   const { action, fields } = rules.sends ?? { action: name };
   // Pause and Verify mean the same in every state, and a pause must never lose a race.
   const dependsOnState = rules.effects.some((effect) => effect.asks);
@@ -144,7 +149,9 @@ async function send({ dc, shards, isAsShown, isBlind }, name, rules) {
       if (sent.length === 0) break;
       // Control leaves out any shard that has changed since the status that was just checked.
       const condition = dependsOnState ? { if_version: dc.status.version } : {};
-      const changed = await record(dc, action, { ...fields, ...condition, shards: sent });
+      // A second move takes only commands for all its shards, of which some may have nothing to do.
+      const named = dc.status.reshard && sent.length === shards.length ? {} : { shards: sent };
+      const changed = await record(dc, action, { ...fields, ...condition, ...named });
       changed?.forEach((number) => left.delete(number));
       if (changed && !dependsOnState) break;
     }

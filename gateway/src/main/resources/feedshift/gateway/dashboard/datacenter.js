@@ -6,10 +6,7 @@ const RECENT_MS = 20_000;
 const UNHEARD_MS = 3000;
 
 const inState = (shards, ...states) => shards.filter((shard) => states.includes(shard.state));
-const mean = (shards) => shards.reduce((sum, shard) => sum + progressOf(shard), 0) / shards.length;
-
-/** A list node that is down has rebuilt nothing, whatever it reported last. */
-export const progressOf = (shard) => (shard.state === "rolling_back" && shard.blocked ? 0 : shard.progress);
+const mean = (shards) => shards.reduce((sum, shard) => sum + shard.progress, 0) / shards.length;
 
 /** A pause does not hold up the way back to the list store. */
 export const isOnWayBack = (shard) => shard.state === "rolling_back" || (shard.goal === "list" && shard.state !== "idle");
@@ -21,7 +18,11 @@ export class DataCenter {
   /** The gateway's samples, with `at` on this page's clock. */
   history = { stepMs: 1000, samples: [] };
   failure = "";
+  /** Whether the other data center has given this one up. */
+  isAbandoned = false;
   #heardAt = performance.now();
+  /** Whether the failure is the word of this side's own gateway. */
+  #isReached = false;
   #answeredAt = -Infinity;
   #nodesAt = 0;
   #recent = [];
@@ -39,9 +40,15 @@ export class DataCenter {
     this.failure = status.age_ms < STALE_MS ? "" : "its control nodes have no leader";
     const now = performance.now();
     this.#answeredAt = now;
+    this.#isReached = false;
     this.#heardAt = now - status.age_ms;
     this.#recent = this.#recent.filter((sample) => now - sample.at < RECENT_MS);
-    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms, shards: status.shards });
+    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms, shards: status.shards, sourceCopies: this.#sourceCopies });
+  }
+
+  takeFailure({ message, answeredBy }) {
+    this.failure = message;
+    this.#isReached = answeredBy === this.name;
   }
 
   takeHistory({ now, step_ms, samples }) {
@@ -53,13 +60,15 @@ export class DataCenter {
   takeNodes({ nodes }) {
     const now = performance.now();
     const before = new Map(this.nodes.map((node) => [node.name, node]));
-    const holders = new Set(this.status?.shards.concat(this.#sourceShards).flatMap((shard) => [...shard.holders, ...shard.rows]));
+    const shards = this.status?.shards.concat(this.#sourceShards) ?? [];
+    const holders = new Set(shards.flatMap((shard) => shard.holders));
+    const seated = new Set(shards.flatMap((shard) => shard.rows));
     const storesOnly = (node) => node.roles.every((role) => role === "list" || role === "row");
     this.nodes = nodes.map((node) => {
       const earlier = before.get(node.name);
       const used = earlier?.up ? node.cpu_ms - earlier.cpu_ms : -1;
-      // A list node after the finish, or a drained row node, may be stopped for good.
-      const isNeeded = !this.status || !storesOnly(node) || holders.has(node.name);
+      // A list node after the finish, or a drained node, may be stopped for good.
+      const isNeeded = holders.has(node.name) || (!node.drained && (!this.status || !storesOnly(node) || seated.has(node.name)));
       return { ...node, isNeeded, busyCores: used < 0 ? null : used / (now - this.#nodesAt) };
     });
     this.#nodesAt = now;
@@ -69,14 +78,28 @@ export class DataCenter {
     return this.status?.reshard?.source_shards ?? [];
   }
 
+  get #sourceCopies() {
+    return Math.min(...this.#sourceShards.map((source) => source.live.length));
+  }
+
   /** Words a sentence about the first move for the move that is open. */
   say(text) {
-    return this.status?.reshard ? text.replaceAll(/list (?=cop|store|nodes)/g, "source ").replaceAll("the row store", "the new row store") : text;
+    return this.status?.reshard ? text.replaceAll(/list (?=cop|store|node)/g, "source ").replaceAll(/row (?=cop|store)/g, "new row ") : text;
+  }
+
+  /** The row store that the shards are of. After a reshard, their numbers mean other shards. */
+  get target() {
+    return this.status?.reshard?.target ?? 0;
+  }
+
+  /** Whether a row store serves the shard from its last live copy. A list store usually has no more than one. */
+  isDownToOneCopy(shard) {
+    return (shard.serving === "row" || Boolean(this.status.reshard)) && this.servingCopies(shard) === 1;
   }
 
   /** How many of a shard's copies in one store keep up. A second move's source has those of its worst shard. */
   liveCopies(shard, store) {
-    if (store === "list" && this.status.reshard) return Math.min(...this.#sourceShards.map((source) => source.live.length));
+    if (store === "list" && this.status.reshard) return this.#sourceCopies;
     const isRow = (name) => shard.rows.includes(name);
     return shard.live.filter((name) => isRow(name) === (store === "row")).length;
   }
@@ -84,6 +107,7 @@ export class DataCenter {
   /** The same for the serving store, with those that were live a moment ago. A new leader of control has heard from none yet. */
   servingCopies(shard) {
     const lately = this.#recent.filter(({ at }) => this.#answeredAt - at < UNHEARD_MS);
+    if (shard.serving === "list" && this.status.reshard) return Math.max(this.#sourceCopies, ...lately.map((sample) => sample.sourceCopies));
     const live = new Set([...shard.live, ...lately.flatMap(({ shards }) => shards[shard.shard]?.live ?? [])]);
     return this.liveCopies({ ...shard, live: [...live] }, shard.serving);
   }
@@ -93,8 +117,22 @@ export class DataCenter {
     return this.#nodesAt > this.#heardAt + UNHEARD_MS || this.hasGateway;
   }
 
-  get isAListNodeDown() {
-    return this.nodes.some((node) => node.roles.includes("list") && !node.up);
+  /** The nodes of the store that a rollback returns to. */
+  get #wayBack() {
+    const source = new Set(this.#sourceShards.flatMap((shard) => shard.rows));
+    return this.nodes.filter((node) => (this.status.reshard ? source.has(node.name) : node.roles.includes("list")));
+  }
+
+  get isWayBackDown() {
+    return this.#wayBack.some((node) => !node.up);
+  }
+
+  /** Why control would refuse a rollback, or "". */
+  get whyNoWayBack() {
+    if (this.nodes.length === 0 || !this.#wayBack.every((node) => node.drained)) return "";
+    return this.status.reshard
+      ? "the source's nodes are drained: start them, and run nodes drain --undo and nodes rebalance first"
+      : "it has no list store to go back to";
   }
 
   /** Whether a command has changed a shard since an entry of the audit trail. A verification changes no wish. */
@@ -121,7 +159,7 @@ export class DataCenter {
   }
 
   get whySilent() {
-    if (this.hasGateway) return this.failure || "its control nodes have no leader";
+    if (this.hasGateway || this.#isReached) return this.failure || "its control nodes have no leader";
     return [this.failure, "the link may be cut"].filter(Boolean).join(", so ");
   }
 
@@ -139,7 +177,9 @@ export class DataCenter {
     }
     const started = shards.filter((shard) => shard.state !== "idle");
     if (started.length === 0) {
-      const wasRolledBack = this.status.audit.some((entry) => entry.action === "rollback" && entry.shards.length > 0);
+      // The trail also has earlier moves, of which the first has ended with a finish.
+      const ending = this.status.audit.findLast(({ action, shards }) => ["rollback", "finish"].includes(action) && shards.length > 0);
+      const wasRolledBack = ending?.action === "rollback" && (!this.status.reshard || ending.shards.length === shards.length);
       return { activity: `${wasRolledBack ? "rolled back" : "not started"}; the list store serves`, progress: null };
     }
     const replaying = inState(started, "backfilling").filter((shard) => !shard.paused).length;

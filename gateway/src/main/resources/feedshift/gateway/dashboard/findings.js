@@ -9,6 +9,7 @@ const MOST_NAMES = 5;
 
 /** Each has a `kind` that stays the same while it lasts, a `tone`, a `headline` and a `text`. */
 export function findings(dc) {
+  if (dc.isAbandoned) return [finding("bad", "abandoned", "Abandoned", wayBackFromAbandon(dc))];
   if (dc.isStale) {
     const silence = finding("bad", "silent", "No news", `for ${duration(dc.silentMs / 1000)}: ${dc.whySilent}.`);
     return [...(dc.hasGateway ? aboutFailures(dc, " at one gateway") : []), silence, ...(dc.knowsNodes ? aboutNodes(dc, "bad") : [])];
@@ -17,6 +18,9 @@ export function findings(dc) {
   const all = [...aboutListStore(dc), ...aboutFailures(dc, ""), ...aboutDelays(dc), ...aboutShards(dc), ...aboutNodes(dc, "warn")];
   return all.length > 0 ? all : [allIsWell(dc.status)];
 }
+
+export const wayBackFromAbandon = ({ name }) =>
+  `The other data center goes on without the ${name}. To bring it back, start its nodes and run: feedshift refill --dc ${name}`;
 
 const finding = (tone, kind, headline, text) => ({ tone, kind, headline, text });
 
@@ -72,7 +76,7 @@ const SHARD_RULES = [
   { is: ["bad", "blocked", "Stuck"], fits: (shard) => shard.blocked, text: (shard) => shard.detail },
   {
     is: ["bad", "one-copy", "One live copy"],
-    fits: (shard, dc) => shard.serving === "row" && dc.servingCopies(shard) === 1,
+    fits: (shard, dc) => dc.isDownToOneCopy(shard),
     text: () => "One more fault stops their reads.",
   },
   {

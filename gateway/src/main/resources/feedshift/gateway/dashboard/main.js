@@ -25,12 +25,21 @@ const audit = new AuditTrail(dcs);
 function render() {
   if (!token.get()) return;
   reviseOutcomes();
-  byId("selection").textContent = selection;
+  for (const dc of dcs) dc.isAbandoned = dcs.some((other) => other.status?.abandoned === dc.name && (dc.isStale || !other.isStale));
+  const resharded = dcs.filter((dc) => dc.status?.reshard);
+  resharded.forEach((dc) => selection.drop(dc.name));
+  byId("stores").textContent = storesOf(resharded[0] ?? dcs[0]);
+  byId("selection").textContent = selection.isEmpty && resharded.length > 0 ? "all shards, which go together" : selection;
   byId("scope").hidden = !selection.isEmpty || dcs.length === 1;
   renderFindings();
   panels.forEach((panel) => panel.render());
   renderPlots(byId("plots"), dcs, Number(byId("span").value));
   audit.render();
+}
+
+function storesOf({ status, nodes }) {
+  if (status?.reshard) return `source (row store ${status.reshard.source}) → new row store (${status.reshard.target})`;
+  return nodes.some((node) => node.roles.includes("list")) ? "list store → row store" : "";
 }
 
 function renderFindings() {
@@ -88,7 +97,7 @@ function watch() {
     poll(
       () => STATUS_MS,
       async () => dc.takeStatus(await ask("migration")),
-      (failure) => (failure.field === "dc" ? drop(dc) : (dc.failure = failure.message)),
+      (failure) => (failure.field === "dc" ? drop(dc) : dc.takeFailure(failure)),
     );
     poll(
       () => HISTORY_MS,
@@ -107,6 +116,7 @@ function watch() {
 function signOut(why) {
   token.forget();
   document.title = "Feedshift";
+  byId("confirm").close();
   document.querySelector("main").hidden = true;
   byId("who").textContent = "";
   byId("sign-out").hidden = true;

@@ -1,7 +1,8 @@
 // One data center's card: progress, shards, throttle and nodes.
 
-import { isHeldByPause, progressOf } from "./datacenter.js";
+import { isHeldByPause } from "./datacenter.js";
 import { byId, bytes, count, duration, element, percent, ranges } from "./dom.js";
+import { wayBackFromAbandon } from "./findings.js";
 
 const STATES = ["idle", "backfilling", "verifying", "ready", "moved", "finished", "rolling_back", "failed"];
 const MOST_LABELLED_SHARDS = 64;
@@ -31,7 +32,7 @@ export class Panel {
     const dc = this.#dc;
     this.root.classList.toggle("stale", dc.isStale);
     this.root.querySelector(".live").hidden = !dc.status;
-    this.#write({ alert: dc.isStale ? staleWarning(dc) : "" });
+    this.#write({ alert: dc.isAbandoned ? wayBackFromAbandon(dc) : dc.isStale ? staleWarning(dc) : "" });
     if (dc.status) {
       this.#renderProgress();
       this.#renderShards(dc.status.shards);
@@ -64,6 +65,7 @@ export class Panel {
     // Tiles are kept, so that a refresh takes neither the focus nor a click away.
     shards.forEach((shard, i) => this.#paint(grid.children[i] ?? grid.appendChild(this.#newTile(i)), shard));
     while (grid.children.length > shards.length) grid.lastChild.remove();
+    if (!grid.querySelector('[tabindex="0"]')) grid.firstChild.tabIndex = 0;
     this.#parts.legend.replaceChildren(
       ...STATES.map((state) => {
         const many = shards.filter((shard) => shard.state === state).length;
@@ -80,22 +82,23 @@ export class Panel {
 
   #newTile(number) {
     const tile = element("button", "", `${number}`, element("small", ""));
-    tile.tabIndex = number === 0 ? 0 : -1;
+    tile.tabIndex = -1;
     tile.addEventListener("click", () => this.#selection.toggle(this.#dc.name, number));
     return tile;
   }
 
   #paint(tile, shard) {
-    const liveCopies = this.#dc.servingCopies(shard);
-    const isAtRisk = liveCopies === 0 || (liveCopies === 1 && shard.serving === "row") || shard.mismatch;
+    const dc = this.#dc;
+    const isAtRisk = dc.servingCopies(shard) === 0 || dc.isDownToOneCopy(shard) || shard.mismatch;
     tile.className = `shard ${shard.state}${isHeldByPause(shard) ? " paused" : ""}${isAtRisk ? " at-risk" : ""}`;
-    tile.style.setProperty("--filled", percent(progressOf(shard)));
+    tile.style.setProperty("--filled", percent(shard.progress));
     tile.setAttribute("aria-pressed", this.#selection.has(this.#dc.name, shard.shard));
-    tile.lastChild.textContent = caption(shard, liveCopies);
+    tile.lastChild.textContent = caption(shard, dc);
     tile.title = [
       `Shard ${shard.shard}: ${words(shard.state)}`,
       this.#dc.say(`Served by the ${shard.serving} store, epoch ${shard.epoch}`),
-      `Live copies: ${shard.live.join(", ") || "none"}`,
+      `Live copies${dc.status.reshard ? " in the new row store" : ""}: ${shard.live.join(", ") || "none"}`,
+      ...(dc.status.reshard ? [`Live copies of the source store's worst shard: ${dc.liveCopies(shard, "list")}`] : []),
       shard.detail,
     ].join("\n").trim();
     tile.ariaLabel = tile.title;
@@ -126,12 +129,12 @@ export class Panel {
   }
 }
 
-function caption(shard, liveCopies) {
-  if (liveCopies === 0) return "no copy";
+function caption(shard, dc) {
+  if (dc.servingCopies(shard) === 0) return "no copy";
   if (shard.mismatch) return "differs";
-  if (liveCopies === 1 && shard.serving === "row") return "one copy";
+  if (dc.isDownToOneCopy(shard)) return "one copy";
   if (isHeldByPause(shard)) return "paused";
-  if (isReplaying(shard)) return percent(progressOf(shard));
+  if (isReplaying(shard)) return percent(shard.progress);
   return (shard.state === "ready" && { ready: "held", stopped: "stopped" }[shard.goal]) || shard.state;
 }
 
@@ -167,7 +170,8 @@ function healthOf(node) {
 }
 
 function staleWarning(dc) {
-  const advice = dc.knowsNodes ? "Start the nodes that are down." : "To steer it, open this page on a gateway that can reach it.";
+  const start = dc.nodes.some((node) => !node.up && node.isNeeded) ? " Start the nodes that are down." : "";
+  const advice = dc.knowsNodes ? start : " To steer it, open this page on a gateway that can reach it.";
   const shown = dc.status ? " Below is its last known state." : "";
-  return `No news from ${dc.name} for ${duration(dc.silentMs / 1000)} (${dc.whySilent}).${shown} ${advice}`;
+  return `No news from ${dc.name} for ${duration(dc.silentMs / 1000)} (${dc.whySilent}).${shown}${advice}`;
 }

@@ -35,6 +35,11 @@ export class Selection {
     this.#onChange();
   }
 
+  /** Unpicks a data center's shards, for a caller that redraws the page anyway. */
+  drop(dc) {
+    this.#picked.delete(dc);
+  }
+
   clear() {
     this.#picked.clear();
     this.#onChange();

@@ -78,4 +78,3 @@ All ran with both data centers on three cores of a busy machine, so they say not
 
 - The target needs nodes of its own, since a node holds one store. They may share machines with the source's.
 - A second move replays the whole log. Splitting the source's files would follow the live data alone, but the tags in every feed entry would have to be rewritten, and the result would be no independent build.
-- `migrate plan` and the disk check treat the source's bytes as a list store's, spread evenly over the target's shards.

@@ -6,6 +6,9 @@ import feedshift.control.ledger.StoreLedger;
 import feedshift.control.verify.StoreDigests;
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.StoreReport;
+import feedshift.core.config.Sharding;
+import feedshift.core.sizing.DataSize;
+import feedshift.core.sizing.RowFootprint;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -85,7 +88,7 @@ public final class SourceCopy {
             .mapToDouble(shard -> sourceFleet.progress(shard, speakers(shard)).getAverage())
             .average()
             .orElseThrow();
-    long bytes = shards().mapToLong(this::bytes).sum() / count;
+    DataSize size = RowFootprint.asListCopies(size());
     String shortage =
         shards()
             .filter(shard -> applied(shard) < 0 && sourceFleet.areStuck(shard, Shard.ROWS))
@@ -102,7 +105,7 @@ public final class SourceCopy {
                 digests.reportedCut(),
                 digests.expectedOf(shard),
                 digests.entriesOf(shard),
-                bytes,
+                Math.round(size.ofShard(target.sharding(), shard)),
                 true,
                 new byte[0],
                 shortage,
@@ -127,6 +130,14 @@ public final class SourceCopy {
   /** Unlike a list copy, a row copy that restarts has lost nothing, and only trails. */
   private long applied(int shard) {
     return sound(shard) == 0 ? -1 : Math.max(0, sourceFleet.mostApplied(shard, speakers(shard)));
+  }
+
+  /** Only a split store shows how its bytes divide among the kinds of data. */
+  private DataSize size() {
+    Sharding sharding = source.sharding();
+    double all = shards().mapToDouble(this::bytes).sum();
+    double feeds = shards().filter(sharding::holdsFeeds).mapToDouble(this::bytes).sum();
+    return sharding.isSplit() ? new DataSize(feeds, all - feeds) : DataSize.usual(all);
   }
 
   private long bytes(int shard) {

@@ -14,6 +14,11 @@ public final class RowFootprint {
 
   private RowFootprint() {}
 
+  /** What data that takes so much on the row store would take on the list store. */
+  public static DataSize asListCopies(DataSize onRows) {
+    return onRows.times(1 / COPY_PER_LIST_BYTE);
+  }
+
   /**
    * The most that it holds: in the build, or at the move's end.
    *

@@ -83,7 +83,7 @@ class DashboardProceduresIT extends InABrowser {
     awaitCount("#west .node.down", 3);
     awaitCount(".shard.finished", 6);
     click("[data-action=rollback]");
-    assertThat(text("#confirm")).containsPattern("a source node is down.*\nwest: 0.2$");
+    assertThat(text("#confirm")).containsPattern("a source node is down.*\nwest: 0-2\n");
     click("#confirm-no");
   }
 

@@ -1,5 +1,5 @@
 """The west saves five posts in a partition. A log seat moves from w3 to l1, and the west loses power before w3 has cleared its copy away.
-Only w3's disk survives, and w3 is still down at the refill. The west then serves without the posts.
+Of the log's disks only w3's survives, and w3 is still down at the refill. The west then serves without the posts.
 
 Right: `refill` names w3 and waits for it. Control: w3 is drained to the end over a sound link, and the refill does not need it.
 """
@@ -15,13 +15,10 @@ DUE = list(range(1, 7))
 
 
 def body(bin, control):
-    with Sides(bin, EAST + WEST, *ONE) as c:
+    with Sides(bin, EAST + WEST[:2] + ["w3 west 1 log", "w4 west 1 control,row"], *ONE) as c:
         add_logs(c, "west", "l1")
-        # Its disk survives, so the west still knows that the seat has moved.
-        c.must("nodes", "add", "g1", "west", "1", "gateway", "host=" + c.new_host(), "memory=1")
-        c.shrink()
         c.spread()
-        start_all(c, ["l1", "g1"])
+        start_all(c, ["l1"])
         write(c, "w1", [checkin(5, 1)])
         need(until(lambda: posts(c, "e1", 5)[1] == [1], 20), "nothing is mirrored")
         if not control:
@@ -35,7 +32,7 @@ def body(bin, control):
         else:
             need(until(lambda: "has no seat on this node" in c.log("w3"), 60, 0.05), "the seat does not move")
         c.stop("w3")
-        time.sleep(3)  # so that g1 hears of the move
+        time.sleep(3)  # so that w4 hears of the move
         west = [name for name in c.names("west") if name != "w3"]
         c.stop(*west)
         put_back(c, ["w1", "w2", "l1"])

@@ -76,6 +76,32 @@ class ChangedLogTest {
     assertThat(app.get(WEST, OF_AUTHOR + "/posts/100").status()).isEqualTo(404);
   }
 
+  /** The stores are not asked in time, and control does not hear that the log has restarted. */
+  @Test
+  void aLogWhoseStoresAreSilentIsNotReadyBeforeItsNewEra() {
+    int[] logs = cluster.nodes(WEST, Role.LOG);
+    Disks old = Disks.of(cluster);
+    cluster.cutLink();
+    app.save(WEST, app.photo(AUTHOR, 0));
+    Disks newest = Disks.of(cluster);
+    old.putBack(cluster.nodes(WEST));
+    cluster.vouch(WEST);
+    app.save(WEST, app.photo(AUTHOR, 100));
+    world.runFor(Duration.ofSeconds(5));
+
+    world.setLoss((from, _, method) ->
+        method.matches("compare_copies|log_report")
+            || (method.equals("checksums") && cluster.has(from, Role.LIST)));
+    newest.putBack(logs);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(Arrays.stream(logs)).noneMatch(cluster::isReady);
+
+    world.setLoss((_, _, method) -> method.equals("compare_copies"));
+    world.runUntil(() -> Arrays.stream(logs).allMatch(cluster::isReady), Duration.ofSeconds(10));
+    assertThat(Arrays.stream(logs)).allMatch(cluster::isReady);
+    assertThat(app.get(WEST, OF_AUTHOR + "/posts/100").status()).isEqualTo(404);
+  }
+
   /** The only replica that the mirror reaches lags, and keeps saying that there is no news. */
   @Test
   void aLaggingReplicasAnswerDoesNotHideThatTheSidesAreParted() {

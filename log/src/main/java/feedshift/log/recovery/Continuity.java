@@ -4,6 +4,7 @@ import feedshift.core.api.DcApi.Verdict;
 import feedshift.log.partition.Partition;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
 import java.time.Duration;
 
 /**
@@ -29,6 +30,7 @@ public final class Continuity {
 
   private long askAt;
   private boolean hasWitness;
+  private boolean hasOlderPeer;
   private volatile boolean isKnown;
 
   public Continuity(Partition partition, Loop loop) {
@@ -41,6 +43,11 @@ public final class Continuity {
   /** Whether the log is known to use no position again within an era. Safe on any thread. */
   public boolean isKnown() {
     return isKnown;
+  }
+
+  /** Whether no era is still to begin for this start. A group with an older release begins none. */
+  boolean isSettled() {
+    return isKnown || hasWitness || hasOlderPeer;
   }
 
   /** What a new leader reports: a number for this start, or 0 if no era is due. */
@@ -73,7 +80,7 @@ public final class Continuity {
             new Query(partition.number()),
             ASKING_GAP.multipliedBy(5),
             verdict -> hasWitness |= verdict.isTrue(),
-            _ -> {});
+            refusal -> hasOlderPeer |= refusal.reason() == Refused.Reason.FAILED);
       }
     }
   }

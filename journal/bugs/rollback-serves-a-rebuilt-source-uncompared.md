@@ -18,7 +18,7 @@ When a source shard's verdict passes no copy that was trusted before, the same r
 The stores are then compared at once, and a rollback, a retreat and `finish` wait for that. It costs one verification of both stores. Clearing the match whenever a source shard has no sound copy was not enough, since two rebuilt copies can outvote the last sound one.
 
 The target had the same gap. A shard whose copies were all rebuilt was verified alone, to end its outage sooner, and met the source only afterwards.
-It now waits for that comparison, unless the move is paused, the source is lost or another shard cannot take part. Its outage is longer by the digests of both stores, which then run unthrottled.
+It now waits for that comparison, unless the move is paused, the source is lost or another shard cannot take part. Its outage is longer by the digests of both stores, which then run unthrottled. [A later fix](rebuilt-shard-serves-beside-an-unasked-witness.md) covers the pause.
 
 ## Test
 

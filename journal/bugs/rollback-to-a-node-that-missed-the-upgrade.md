@@ -15,8 +15,11 @@ That release knows no views, so its digests lack their buckets. Control took tha
 ## Fix
 
 A copy whose digest is shorter than a sibling's at the same cut counts as stuck. It is left out of verifications, no rollback or cutover counts on it, and the status says to upgrade its node. That ends when the copy is built or opened again.
-No format changed. Control learns of it only from a comparison, so a rollback with no live row copy still hands such a node the reads, and those of the view then fail.
+In 0.9.1 control learned of it only from a comparison, so a rollback with no live row copy still handed such a node the reads, and those of the view failed.
+
+Since 0.9.2 a store node's report has a list of builds, perhaps an empty one, whenever it holds a view. A list copy gets the reads only if its node has sent that list, or the copy has passed a verification.
+No format changed. The cost is that a list node of 0.9.0 or 0.9.1 must also be upgraded for a rollback with no live row copy, in a cluster with views. The status says so.
 
 ## Test
 
-`ArbiterTest.aListNodeThatKnowsNoViewsHoldsUpOnlyTheRollback`, and `faults/rollback_to_a_list_node_that_missed_the_upgrade_stops_all_reads.py`.
+`ArbiterTest.aListNodeThatKnowsNoViewsHoldsUpOnlyTheRollback`, `ArbiterTest.aRollbackWithNoLiveRowCopyWaitsForAListNodeThatKnowsTheViews`, and `faults/rollback_to_a_list_node_that_missed_the_upgrade_stops_all_reads.py`.

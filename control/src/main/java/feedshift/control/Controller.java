@@ -16,6 +16,7 @@ import feedshift.control.move.Opening;
 import feedshift.control.move.RowStoreWatch;
 import feedshift.control.move.SourceCopy;
 import feedshift.control.move.TimeLeft;
+import feedshift.control.verify.RebuildCheck;
 import feedshift.control.verify.Verifier;
 import feedshift.control.views.ViewKeeper;
 import feedshift.core.api.ControlApi;
@@ -65,9 +66,12 @@ final class Controller {
   private long lastCutAt;
 
   /** The row store that a second move leaves. */
-  private record Source(StoreKeeper keeper, SourceCopy copy) {
+  private record Source(StoreKeeper keeper, SourceCopy copy, RebuildCheck rebuilds) {
     Source(StoreKeeper keeper, StoreKeeper target) {
-      this(keeper, new SourceCopy(keeper.ledger, keeper.fleet, target.ledger, target.fleet));
+      this(
+          keeper,
+          new SourceCopy(keeper.ledger, keeper.fleet, target.ledger, target.fleet),
+          new RebuildCheck(target.fleet.now()));
     }
   }
 
@@ -240,10 +244,12 @@ final class Controller {
     }
     // A node that has not reported yet would pass every check for room.
     if (visibleCut >= 0 && keepers().stream().allMatch(keeper -> keeper.fleet.hasHeardAll())) {
+      Shard[] unstepped = (serving().equals(target) ? next : ofSource).clone();
       target.stepTarget(next, version, visibleCut, lagMillis, flow.listMemory().isRunningOut());
       if (source != null) {
         boolean isHeld = SourceCopy.isHeld(Arrays.asList(next));
         source.keeper().stepSource(ofSource, version, visibleCut, isHeld, source.copy()::isDivided);
+        witnessRebuilds(source, unstepped, next, ofSource, version);
         if (source.keeper().isRebuiltIn(ofSource)) {
           target.doubtSource(next, version);
         }
@@ -274,6 +280,29 @@ final class Controller {
         null,
         viewStates,
         Objects.equals(viewsAbroad, ledger.viewsAbroad()) ? null : viewsAbroad);
+  }
+
+  /** Takes the serving store's shards as they were before this round's steps, too. */
+  private void witnessRebuilds(
+      Source left, Shard[] unstepped, Shard[] ofTarget, Shard[] ofSource, long version) {
+    boolean hasMoved = serving().equals(target);
+    StoreKeeper other = hasMoved ? left.keeper() : target;
+    serving()
+        .awaitWitness(
+            left.rebuilds(),
+            unstepped,
+            hasMoved ? ofTarget : ofSource,
+            new RebuildCheck.Store(other.ledger, other.fleet, hasMoved ? ofSource : ofTarget),
+            version);
+    int mismatches = left.rebuilds().mismatches();
+    if (mismatches > 0) {
+      target.explain(
+          "rebuilt copies of the %s store differ from the other store, so they answer no reads, and are replayed again; %s lets the other store serve"
+              .formatted(
+                  hasMoved ? "target" : "source",
+                  hasMoved ? "a rollback" : "a cutover that is not paused"),
+          mismatches > 1);
+    }
   }
 
   /**
@@ -312,6 +341,7 @@ final class Controller {
     Origin origin = ledger.origin();
     flow.noteRemoteIsAbandoned(origin != null && DcState.isAbandoned(origin.peer()));
     keepers().forEach(keeper -> keeper.refresh(now));
+    target.fleet.setHasViews(views.areInCopies());
   }
 
   private List<Long> advance(Shard[] shards, long now) {
@@ -377,7 +407,10 @@ final class Controller {
     StoreKeeper keeper = keeperOf(node);
     Plan plan = plans.get(keeper);
     if (plan == null || plan.version() != ledger.planVersion()) {
-      long otherCut = source == null || keeper.equals(target) ? 0 : source.copy().verifyCut();
+      long otherCut = source == null ? 0 : source.rebuilds().cut();
+      if (otherCut == 0 && source != null && !keeper.equals(target)) {
+        otherCut = source.copy().verifyCut();
+      }
       plan =
           new Plan(
               ledger.planVersion(),

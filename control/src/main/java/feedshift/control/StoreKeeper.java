@@ -21,6 +21,7 @@ import feedshift.control.move.Trial;
 import feedshift.control.placement.Balancer;
 import feedshift.control.placement.Relocation;
 import feedshift.control.verify.FinalChecks;
+import feedshift.control.verify.RebuildCheck;
 import feedshift.control.verify.RecentMismatches;
 import feedshift.control.verify.Verifier;
 import feedshift.control.views.ViewKeeper;
@@ -35,6 +36,7 @@ import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -190,16 +192,37 @@ final class StoreKeeper {
    * ones.
    */
   boolean isRebuiltIn(Shard[] next) {
-    return IntStream.range(0, next.length)
-        .anyMatch(number -> {
-          Shard before = ledger.shard(number);
-          long trusted = before.check().verified();
-          long agreed = next[number].check().verified() & move.verifier().compared(number);
-          return before.check().wanted()
-              && !next[number].check().wanted()
-              && agreed != 0
-              && (agreed & trusted) == 0;
-        });
+    return IntStream.range(0, next.length).anyMatch(number -> isRebuilt(number, next[number]));
+  }
+
+  private boolean isRebuilt(int number, Shard next) {
+    Shard before = ledger.shard(number);
+    long agreed = next.check().verified() & move.verifier().compared(number);
+    return before.check().wanted()
+        && !next.check().wanted()
+        && agreed != 0
+        && (agreed & (before.check().verified() | Shard.LIST)) == 0;
+  }
+
+  /**
+   * Withholds such verdicts of the store that serves, until the other store has witnessed them.
+   *
+   * @param unstepped the shards before this round's steps
+   */
+  void awaitWitness(
+      RebuildCheck check, Shard[] unstepped, Shard[] next, RebuildCheck.Store other, long version) {
+    BitSet rebuilt = new BitSet();
+    IntStream.range(0, next.length).filter(n -> isRebuilt(n, next[n])).forEach(rebuilt::set);
+    Shard[] checked = check.apply(new RebuildCheck.Store(ledger, fleet, next), rebuilt, other);
+    rebuilt.stream()
+        .forEach(n ->
+            next[n] = stamp(unstepped[n], checked[n].changedIn(unstepped[n].version()), version));
+  }
+
+  /** Has every shard's status give this reason, until the next step. */
+  void explain(String why, boolean needsOperator) {
+    Arrays.fill(waitsFor, why);
+    Arrays.fill(isBlocked, needsOperator);
   }
 
   /** No comparison of a target, past or under way, speaks for a source that has been rebuilt. */

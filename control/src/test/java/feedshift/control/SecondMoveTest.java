@@ -21,6 +21,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The target has six nodes. Its even shards are on the first three, and the odd on the others. */
 class SecondMoveTest {
@@ -204,6 +206,54 @@ class SecondMoveTest {
         .noneMatch(node -> bench.store(node).isWrong(2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceThatLosesItsDisksWhileItServesIsComparedWithTheTargetFirst(boolean isPaused) {
+    holdAtReady();
+    if (isPaused) {
+      bench.command(Action.PAUSE);
+    }
+    rebuildWrongly(SOURCE);
+    SOURCE.forEach(node -> bench.store(node).spoiledShard = -1);
+    bench.runUntil(() -> rightReaders(SOURCE) > 1);
+    bench.command(Action.RESUME);
+    bench.run(5000);
+    assertThat(bench.allAre(ShardState.READY)).isTrue();
+  }
+
+  @Test
+  void aTargetThatLosesItsDisksInAPauseIsComparedWithTheSourceFirst() {
+    move();
+    bench.command(Action.PAUSE);
+    rebuildWrongly(EVEN);
+    EVEN.forEach(node -> bench.store(node).spoiledShard = -1);
+    bench.runUntil(() -> rightReaders(EVEN) > 1);
+    bench.run(2000);
+    assertThat(bench.controller.plan(19, bench.now).verifyCuts()).isEmpty();
+  }
+
+  @Test
+  void aSourceThatKeepsDifferingWaitsForTheOperatorsChoice() {
+    holdAtReady();
+    rebuildWrongly(SOURCE);
+    bench.runUntil(() -> rightReaders(SOURCE) == 0 && bench.shard(0).blocked());
+    assertThat(bench.shard(0).detail()).contains("rebuilt copies of the source store differ");
+    bench.controller = bench.newLeader();
+    long end = bench.now + 20_000;
+    bench.runUntil(() -> rightReaders(SOURCE) == 0 && bench.now >= end);
+    bench.command(Action.CUTOVER);
+    bench.runUntil(() -> serving() == 1);
+  }
+
+  @Test
+  void aRebuiltSourceDoesNotWaitForATargetThatIsDown() {
+    holdAtReady();
+    bench.frozen.addAll(EVEN);
+    SOURCE.forEach(bench::restart);
+    bench.run(500);
+    assertThat(bench.runUntil(() -> rightReaders(SOURCE) == 3)).isLessThan(4000);
+  }
+
   @Test
   void aRebuiltShardDoesNotWaitForShardsThatAreDown() {
     move();
@@ -327,6 +377,29 @@ class SecondMoveTest {
     bench.command(Action.ROLLBACK);
     bench.runUntil(ShardState.IDLE);
     assertThat(serving()).isZero();
+  }
+
+  private void holdAtReady() {
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+  }
+
+  private void rebuildWrongly(List<Integer> nodes) {
+    nodes.forEach(bench::restart);
+    nodes.forEach(node -> bench.store(node).spoiledShard = 2);
+    bench.run(500);
+  }
+
+  /** How many of the nodes may answer for shard 2. It fails if a wrong copy may. */
+  private int rightReaders(List<Integer> nodes) {
+    var plan = bench.controller.plan(nodes.getFirst(), bench.now).of(2);
+    List<Integer> readers =
+        Arrays.stream(plan.holders())
+            .filter(node -> nodes.contains(node) && !plan.bars(node))
+            .boxed()
+            .toList();
+    assertThat(readers).noneMatch(node -> bench.store(node).isWrong(2));
+    return readers.size();
   }
 
   private void move() {

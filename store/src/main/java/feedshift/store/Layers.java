@@ -79,11 +79,11 @@ final class Layers {
     return report;
   }
 
-  /** The node's work on the views that do not serve yet, or null if there are none. */
+  /** The node's work on the views that do not serve yet, or null if no view is enabled. */
   @Nullable List<ViewApi.Build> builds() {
     List<ViewApi.Build> builds =
         views().stream().filter(view -> !view.serves()).map(ViewLayer::build).toList();
-    return builds.isEmpty() ? null : builds;
+    return views.isEmpty() ? null : builds;
   }
 
   /**

@@ -60,6 +60,7 @@ public final class Fleet {
     long freeDisk = -1;
     long heapBytes;
     int machineCores;
+    boolean namesViews;
 
     /** The sum of its replays' progress, and when that last rose or had no need to. */
     double fetched;
@@ -133,6 +134,7 @@ public final class Fleet {
   private final long[] seated;
   private final BitSet paused = new BitSet();
   private final BitSet givingWay = new BitSet();
+  private boolean hasViews;
   private long followedPlan = -1;
   private long fetchPatienceMillis = FETCH_PATIENCE_MILLIS;
 
@@ -280,6 +282,7 @@ public final class Fleet {
     member.knownPlan = report.knownPlan();
     member.heapBytes = report.heapBytes();
     member.machineCores = report.machineCores();
+    member.namesViews = report.builds() != null;
     member.freeDisk = report.freeDiskBytes();
     watchWork(member, report, wasAway);
     for (CopyReport copyReport : report.copies()) {
@@ -322,6 +325,19 @@ public final class Fleet {
   /** The copies that cannot be compared, since their node has missed an upgrade. */
   public long lackingViews(int shard) {
     return where(shard, copy -> copy.report != null && copy.lacksViews);
+  }
+
+  /** Says whether some optional view is a part of the copies. */
+  public void setHasViews(boolean hasAny) {
+    hasViews = hasAny;
+  }
+
+  /** The copies for whose views neither their node's word nor a verification speaks. */
+  public long mayLackViews(int shard) {
+    return where(
+        shard,
+        copy ->
+            hasViews && !copy.member.namesViews && copy.report != null && !copy.report.isVouched());
   }
 
   /**

@@ -74,6 +74,11 @@ public final class ViewKeeper {
     return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase() == Phase.BUILDING);
   }
 
+  /** Whether a copy is whole only with some view. */
+  public boolean areInCopies() {
+    return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase().isPartOfCopies());
+  }
+
   private State recorded(View view) {
     return States.of(view, ledger.views());
   }

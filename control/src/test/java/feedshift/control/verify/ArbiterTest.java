@@ -12,6 +12,8 @@ import feedshift.core.api.ControlApi.Action;
 import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.ShardState;
 import feedshift.core.api.ControlApi.ShardStatus;
+import feedshift.core.api.ViewApi;
+import feedshift.core.config.View;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -46,6 +48,28 @@ class ArbiterTest {
     assertThat(shard().blocked()).isTrue();
 
     bench.restart(LIST);
+    bench.runUntil(ShardState.IDLE);
+  }
+
+  @Test
+  void aRollbackWithNoLiveRowCopyWaitsForAListNodeThatKnowsTheViews() {
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    ROW_NODES.forEach(node ->
+        bench.store(node).builds = List.of(new ViewApi.Build(View.LIKES, 1, true, new int[0], "")));
+    bench.layout.update(bench.layout.config().withViews(List.of(View.LIKES)));
+    bench.runUntil(
+        () -> ViewApi.States.of(View.LIKES, bench.ledger.views()).phase() == ViewApi.Phase.SERVING);
+    bench.frozen.addAll(ROW_NODES);
+    bench.store(LIST).lacksViews = true;
+    bench.command(Action.ROLLBACK);
+    bench.run(20_000);
+    assertThat(bench.ledger.shards()).allMatch(it -> it.isOnRowStore());
+    assertThat(shard().detail()).contains("upgrade");
+    assertThat(shard().blocked()).isTrue();
+
+    bench.restart(LIST);
+    bench.store(LIST).builds = List.of();
     bench.runUntil(ShardState.IDLE);
   }
 

@@ -20,3 +20,6 @@ Gateways hear of the era with the visible cut. The cost is one call to a peer or
 ## Test
 
 `ChangedLogTest.aLogWhoseStoresAreSilentIsNotReadyBeforeItsNewEra`. There is no script.
+
+The new timing made `PlantedBugsTest.aPositionSavedApartFromItsData` stop at seed 9, which passes without the plant. That plant also strips a copy's checksums, so the copy kept a fork, and the run failed with another message.
+The test now goes on past such a run, and still needs one that fails for the misplaced position.

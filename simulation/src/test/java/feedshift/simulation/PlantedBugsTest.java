@@ -15,8 +15,10 @@ class PlantedBugsTest {
           Trial.random(seed);
         } catch (Trial.Failure failure) {
           // A list copy lets its pin go once it has garbage. Such a mismatch names no table, so
-          // another run must.
-          if (!String.valueOf(failure.getMessage()).contains("whose rows could not be read")) {
+          // another run must. Nor does it count that a plant without checksums keeps a fork.
+          String found = String.valueOf(failure.getMessage());
+          if (!found.contains("whose rows could not be read")
+              && !found.contains("with its newest disks")) {
             throw failure;
           }
         }

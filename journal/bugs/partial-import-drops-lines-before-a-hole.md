@@ -14,8 +14,8 @@ The two halves looked like one event, so the gateway refused its whole request. 
 
 ## Fix
 
-When the gateway names an invalid event, the import sends the events before it again, and then treats it like any flaw in the input. A damaged line that still parses as an erased event still fails its whole request.
+When the gateway names an invalid event, the import sends the events before it again, and then treats it like any flaw in the input. A damaged line that still parses as an erased event failed its whole request until 0.9.2. It is now passed over and named, like an erased line that lacks its delete.
 
 ## Test
 
-`TransferTest.savesAllThatPrecedesABadEvent`, and the script `partial_import_drops_lines_before_a_hole`.
+`TransferTest.savesAllThatPrecedesABadEvent`, `TransferTest.aDamagedErasedLineCostsNoOther`, and the script `partial_import_drops_lines_before_a_hole`.

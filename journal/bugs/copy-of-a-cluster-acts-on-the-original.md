@@ -17,9 +17,19 @@ The copy's file names the original's archive, and until `local up` also its port
 `CopiedFolder` has the rule. Every command but `local up`, `down` and their like refuses a folder whose file names another cluster's data.
 `local up` refuses a copy that has its original's archive, and gives any other copy new ports.
 
-It is not fixed for deployed nodes that are started from snapshots beside their original, nor for a copy that 0.9.0 has already started. Such nodes cannot tell a drill from a restore.
+That left deployed nodes that start from snapshots, and a local copy whose original had been renamed. Since 0.9.2 the log nodes guard the archive themselves (`ClaimKeeper`).
+They still cannot tell a drill from a restore, so they refuse the unsafe step in both: only the holder of a claim overwrites an object. Any other node uploads under keys that follow from the content, so its disk does not fill.
+A node on an old or empty disk gets the claim on the word of two owners, so a replacement or a refill needs no step.
+
+It costs each log node one small read, upload and sync every 10 seconds, a new kind of object, and call 237. After a restore of all log nodes, an operator must delete the claims before the archive is erased again. Local files are erased meanwhile.
+
+Two other designs were dropped. New keys for erased objects would need the old ones deleted, which is the same harm. A claim that is bound to the machine's boot would be lost in every power failure.
+
+Two copies still pass for the original. One is of a cluster that has never run 0.9.2, whose archive has no claims. The other has the same disk images and host names, while the original stays stopped. Nothing that a node can see tells that from a restart.
 
 ## Test
 
 `LocalClusterTest.aCopyTakesNoCommandForItsOriginalAndDoesNotStartOnItsArchive`, which fails on 18468e4a.
 The scripts are `commands_for_a_copied_folder_act_on_the_original` and `copy_of_a_cluster_erases_the_originals_posts`. The second took for granted that the copy starts. It now does what the refusal says, and its verdict is unchanged.
+
+`CopiedClusterTest` has the drill, the restore and the refill. Its drill fails if every node counts as an owner. The script `copy_of_a_renamed_cluster_erases_the_originals_posts` has a copied folder whose original is stopped.

@@ -24,10 +24,14 @@ Earlier releases can read neither form. So the log erases and pads only once eve
 - A longer event would change every checksum after it, on six replicas and in every copy of a shard.
 - A form from which a node could work the hash out again would only be the text in disguise.
 
-An independent test of the fix, by a model, showed the same in a new cluster that takes posts before all its nodes have started. Padding from the first event is not safe yet, since nothing keeps a node of 0.9.0 out of such a cluster, and it would misread those events. A cluster file that 0.9.0 refuses would allow it.
+An independent test of the fix, by a model, showed the same in a new cluster that takes posts before all its nodes have started. Since 0.9.2, a new cluster's file has format 3, which earlier releases refuse, and its log pads from the first event.
 
-The hash and the CRC that stay have more bits than such a text. So someone with the files can still find it by a search, whatever the form, and the documents say so.
+Since 0.9.2, a pass also notes the authors of the texts that it has to leave (`KeptTexts`). The purge is then never `done`, and their posts go on counting as waiting. The last purge is repeated once after the upgrade, to find them.
+A fourth form was weighed for those texts: no hash at all. The view of totals keys its cells by the hash, so a copy that lags would never hide the deleted post. And the CRC alone gives away a text of 4 bytes.
+
+**No fix is possible for the hash.** The contract says that an erased line and its original are one event, and that no answer changes. So after an import of that line into any cluster, the original is a duplicate, and any other text gets 409.
+That is a test of guesses, whatever the files hold, and 10,000 tries find a PIN. A secret key does not help, since an export must work in another cluster. Only a contract under which any content is a duplicate of an erased event would end it.
 
 ## Test
 
-`ErasedTextTest.aShortTextGoesTooWhateverItsIds`, the two tests of short texts in `ErasureProceduresTest`, and `faults/purge_leaves_a_short_text.py`.
+`ErasedTextTest.aShortTextGoesTooWhateverItsIds`, the two tests of short texts in `ErasureProceduresTest`, and `faults/purge_leaves_a_short_text.py`. For 0.9.2, `ShortTextsTest` and the script `purge_leaves_short_texts_in_a_new_cluster`.

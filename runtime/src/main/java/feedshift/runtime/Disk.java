@@ -26,4 +26,11 @@ public interface Disk {
   void sync();
 
   long freeBytes();
+
+  /**
+   * Tells this folder from a copy of it. A rename keeps it. Empty if the disk has no such thing.
+   */
+  default String identity() {
+    return "";
+  }
 }

@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
 /** An object store in memory, which all nodes share and which can fail in each way. */
@@ -28,6 +30,7 @@ public final class SimObjectStore {
   }
 
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
+  private final Map<String, Set<Integer>> writers = new TreeMap<>();
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
   private String location = "first";
@@ -48,6 +51,13 @@ public final class SimObjectStore {
     int most = mostReadsInATask;
     mostReadsInATask = 0;
     return most;
+  }
+
+  /** The nodes that have uploaded each key since the last call. */
+  public Map<String, Set<Integer>> takeWriters() {
+    Map<String, Set<Integer>> taken = new TreeMap<>(writers);
+    writers.clear();
+    return taken;
   }
 
   /** Nodes that start from now on find these objects, in a store of another name. */
@@ -84,6 +94,7 @@ public final class SimObjectStore {
       @Override
       public void put(String key, Source content, long size) {
         requireUp();
+        writers.computeIfAbsent(key, _ -> new TreeSet<>()).add(host.node());
         byte[] bytes = new byte[Math.toIntExact(size)];
         content.read(0, bytes, 0, bytes.length);
         if (state == State.GARBLES_WRITES) {

@@ -7,160 +7,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.DcApi;
 import feedshift.core.api.ErasureApi;
-import feedshift.core.config.ArchiveConfig;
-import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
-import feedshift.simhost.SimWorld;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Purges meet the operator's other procedures, and a purge that is done has left no text. */
 class ErasureProceduresTest {
-  private static final int POSTS = 40;
-  private static final Shape FOUR_ROW_NODES =
-      new Shape(
-          2,
-          4,
-          3,
-          4,
-          1,
-          false,
-          2,
-          64 << 20,
-          25,
-          Duration.ofMillis(60),
-          Duration.ofMillis(1),
-          Duration.ofMillis(40));
-
-  /** A cluster without other traffic, in which each of some users has one marked post. */
-  private record Run(SimWorld world, Cluster cluster, App app, Operator operator) {
-    static Run start() {
-      return start(config -> config);
-    }
-
-    static Run start(UnaryOperator<ClusterConfig> edit) {
-      SimWorld world = new SimWorld(1);
-      Cluster cluster =
-          new Cluster(world, FOUR_ROW_NODES, edit.apply(FOUR_ROW_NODES.config()), new Diary(world));
-      return new Run(world, cluster, new App(cluster), new Operator(cluster));
-    }
-
-    void post(Dc dc) {
-      app.save(dc, App.each(0, POSTS, n -> app.review(CROWD + n, 1, Purges.text((int) n))));
-    }
-
-    /** A purge with nothing to erase makes the row nodes write their files. */
-    void postIntoRowFiles() {
-      post(EAST);
-      operator.reach("start", "moved");
-      Purges.purge(cluster, app, EAST);
-    }
-
-    void delete(Dc dc) {
-      app.save(dc, App.each(0, POSTS, n -> app.delete(CROWD + n, 2, 1)));
-    }
-
-    void purgeAndSearch(Dc dc) {
-      Purges.purge(cluster, app, dc);
-      assertNoText(dc);
-    }
-
-    void assertNoText(Dc dc) {
-      assertThat(Purges.search(cluster, dc)).isEmpty();
-      assertThat(admin(dc, "export").text()).contains("erased").doesNotContain("secret");
-    }
-
-    Http.Reply admin(Dc dc, String path) {
-      return app.answer(dc, new Http.Call("GET", "/v1/admin/" + path, "admin", null, new byte[0]));
-    }
-
-    void abandonTheWest() {
-      cluster.kill(cluster.nodes(WEST));
-      seconds(12);
-      cluster.askControl(EAST, DcApi.ABANDON_PEER);
-      seconds(2);
-    }
-
-    void refillTheWest() {
-      cluster.start(cluster.nodes(WEST));
-      cluster.refill(WEST);
-      cluster.awaitReady(Duration.ofSeconds(90));
-    }
-
-    /** Takes ranks among the east's log nodes, of which the last three are spares. */
-    Reseating planSeats(int... ranks) {
-      Reseating seats = new Reseating(cluster);
-      seats.useOnly(
-          EAST, Arrays.stream(ranks).map(rank -> cluster.nodes(EAST, Role.LOG)[rank]).toArray());
-      return seats;
-    }
-
-    void postIntoTheArchive() {
-      for (int n = 0; n < POSTS; n++) {
-        app.save(EAST, app.review(CROWD + n, 1, Purges.text(n).repeat(100)));
-      }
-      seconds(3);
-      assertThat(Purges.search(cluster, EAST).get(0)).anyMatch(file -> file.contains(".log."));
-    }
-
-    List<String> filesWith(String text) {
-      return Arrays.stream(cluster.all())
-          .boxed()
-          .flatMap(node ->
-              world.disk(node).files().stream()
-                  .filter(file ->
-                      new String(world.disk(node).content(file), StandardCharsets.ISO_8859_1)
-                          .contains(text))
-                  .map(file -> cluster.name(node) + "/" + file))
-          .toList();
-    }
-
-    long waiting(long user) {
-      return admin(EAST, "erasures/" + user).json().required("waiting").asLong();
-    }
-
-    void seconds(int seconds) {
-      world.runFor(Duration.ofSeconds(seconds));
-    }
-  }
-
-  private static ClusterConfig withSpares(ClusterConfig config) {
-    return Reseating.withSpares(config, FOUR_ROW_NODES, 3);
-  }
-
-  private static ClusterConfig withArchive(ClusterConfig config) {
-    ArchiveConfig archive = ArchiveConfig.inFolder(0, "/archive");
-    return config.withLog(100L, new ArchiveConfig.PerDc(archive, archive));
-  }
-
   @Test
   void aDrainedRowNodeThatStillHasCopiesErasesToo() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.postIntoRowFiles();
     run.delete(EAST);
-    String drained = run.cluster.name(run.cluster.nodes(EAST, Role.ROW)[3]);
-    run.cluster.layout.update(run.cluster.layout.config().withDrained(List.of(drained)));
+    String drained = run.cluster().name(run.cluster().nodes(EAST, Role.ROW)[3]);
+    run.cluster().layout.update(run.cluster().layout.config().withDrained(List.of(drained)));
 
     run.purgeAndSearch(EAST);
   }
 
   @Test
   void listNodesMayBeStoppedOnceTheyHoldNothing() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.post(EAST);
-    run.operator.reach("start", "moved");
+    run.operator().reach("start", "moved");
     run.delete(EAST);
-    Arrays.stream(Dc.values()).forEach(dc -> run.cluster.kill(run.cluster.nodes(dc, Role.LIST)));
-    assertThat(run.app.answer(EAST, Purges.START).text()).contains("does not answer");
+    Arrays.stream(Dc.values())
+        .forEach(dc -> run.cluster().kill(run.cluster().nodes(dc, Role.LIST)));
+    assertThat(run.app().answer(EAST, Purges.START).text()).contains("does not answer");
 
-    run.operator.reach("finish", "finished");
+    run.operator().reach("finish", "finished");
 
     run.purgeAndSearch(EAST);
     run.purgeAndSearch(WEST);
@@ -168,17 +47,17 @@ class ErasureProceduresTest {
 
   @Test
   void anOrderThatOnlyTheRowNodesTookHoldsUpNoLaterOne() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.postIntoRowFiles();
     long[] neverSaved = {1000, 1000, 1000, 1000};
     var refused =
         new ErasureApi.Orders(
-            run.cluster.askControl(EAST, DcApi.STATE).lineage(), 1, neverSaved, new long[4]);
-    for (int node : run.cluster.nodes(EAST, Role.ROW)) {
-      run.cluster.clients.send(node, ErasureApi.STORE, refused);
+            run.cluster().askControl(EAST, DcApi.STATE).lineage(), 1, neverSaved, new long[4]);
+    for (int node : run.cluster().nodes(EAST, Role.ROW)) {
+      run.cluster().clients.send(node, ErasureApi.STORE, refused);
     }
     run.delete(EAST);
-    run.app.answer(EAST, Purges.START);
+    run.app().answer(EAST, Purges.START);
     run.seconds(2);
     assertThat(run.admin(EAST, "purge").text()).doesNotContain("catch up");
 
@@ -187,22 +66,22 @@ class ErasureProceduresTest {
 
   @Test
   void aFileThatARowNodeDoesNotKnowIsNamed() {
-    Run run = Run.start();
-    int node = run.cluster.nodes(EAST, Role.ROW)[0];
-    run.world.disk(node).folder("rows").open("copy-of-a-file").close();
+    ErasureRun run = ErasureRun.start();
+    int node = run.cluster().nodes(EAST, Role.ROW)[0];
+    run.world().disk(node).folder("rows").open("copy-of-a-file").close();
     run.post(EAST);
     run.delete(EAST);
-    run.app.answer(EAST, Purges.START);
+    run.app().answer(EAST, Purges.START);
     run.seconds(35);
 
     assertThat(run.admin(EAST, "purge").text()).contains("rows/copy-of-a-file", "\"stuck\":true");
-    run.world.disk(node).folder("rows").delete("copy-of-a-file");
-    Purges.await(run.cluster, run.app, EAST);
+    run.world().disk(node).folder("rows").delete("copy-of-a-file");
+    Purges.await(run.cluster(), run.app(), EAST);
   }
 
   @Test
   void theDeletesOfAnAbandonedSideCount() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.post(WEST);
     run.delete(WEST);
     run.seconds(1);
@@ -213,11 +92,11 @@ class ErasureProceduresTest {
 
   @Test
   void anOrderForEventsThatTheAbandonedSideNeverShowedEnds() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.post(WEST);
-    run.cluster.kill(run.cluster.nodes(WEST, Role.CONTROL));
+    run.cluster().kill(run.cluster().nodes(WEST, Role.CONTROL));
     run.delete(WEST);
-    run.app.answer(EAST, Purges.START);
+    run.app().answer(EAST, Purges.START);
     run.abandonTheWest();
 
     run.purgeAndSearch(EAST);
@@ -225,99 +104,103 @@ class ErasureProceduresTest {
 
   @Test
   void aRefillBringsNoErasedTextBack() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.post(EAST);
     run.delete(EAST);
     run.purgeAndSearch(EAST);
-    run.cluster.kill(run.cluster.nodes(WEST));
-    Arrays.stream(run.cluster.nodes(WEST)).forEach(node -> run.world.disk(node).wipe());
+    run.cluster().kill(run.cluster().nodes(WEST));
+    Arrays.stream(run.cluster().nodes(WEST)).forEach(node -> run.world().disk(node).wipe());
 
     run.refillTheWest();
 
     run.assertNoText(WEST);
-    Purges.await(run.cluster, run.app, WEST);
+    Purges.await(run.cluster(), run.app(), WEST);
   }
 
   @Test
   void anOrderOutlivesARefill() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.post(WEST);
     run.delete(WEST);
-    run.app.answer(WEST, Purges.START);
+    run.app().answer(WEST, Purges.START);
     run.abandonTheWest();
 
     run.refillTheWest();
 
     assertThat(run.admin(WEST, "purge").text()).doesNotContain("none");
-    Purges.await(run.cluster, run.app, WEST);
+    Purges.await(run.cluster(), run.app(), WEST);
     run.assertNoText(WEST);
   }
 
   @Test
   void theOrdersMoveWithTheSeats() {
-    Run run = Run.start(ErasureProceduresTest::withSpares);
+    ErasureRun run = ErasureRun.start(ErasureRun::withSpares);
     run.post(EAST);
     run.delete(EAST);
-    run.app.answer(EAST, Purges.START);
-    run.cluster.kill(run.cluster.nodes(EAST, Role.GATEWAY));
-    run.cluster.start(run.cluster.all());
+    run.app().answer(EAST, Purges.START);
+    run.cluster().kill(run.cluster().nodes(EAST, Role.GATEWAY));
+    run.cluster().start(run.cluster().all());
 
     run.planSeats(3, 4, 5).finish();
 
     assertThat(run.admin(EAST, "purge").text()).doesNotContain("none");
-    Purges.await(run.cluster, run.app, EAST);
+    Purges.await(run.cluster(), run.app(), EAST);
     run.assertNoText(EAST);
   }
 
   @Test
   void theObjectsOfALogNodeWhoseAdditionIsCalledOffAreErased() {
-    Run run = Run.start(config -> withSpares(withArchive(config)));
+    ErasureRun run =
+        ErasureRun.start(config -> ErasureRun.withSpares(ErasureRun.withArchive(config)));
     run.postIntoTheArchive();
-    Purges.purge(run.cluster, run.app, EAST);
-    int newcomer = run.cluster.nodes(EAST, Role.LOG)[3];
-    String folder = "/" + run.cluster.name(newcomer) + "/log-";
+    Purges.purge(run.cluster(), run.app(), EAST);
+    int newcomer = run.cluster().nodes(EAST, Role.LOG)[3];
+    String folder = "/" + run.cluster().name(newcomer) + "/log-";
     // Without these calls the newcomer copies the log, but never asks for the seat.
-    run.world.setLoss((_, _, method) -> method.equals("log.seats"));
+    run.world().setLoss((_, _, method) -> method.equals("log.seats"));
     run.planSeats(0, 1, 3);
-    run.world.runUntil(
-        () -> run.cluster.archive.keys().stream().filter(key -> key.contains(folder)).count() > 2,
-        Duration.ofSeconds(30));
-    run.cluster.kill(newcomer);
-    assertThat(Purges.search(run.cluster, EAST).toString()).contains(folder);
-    run.world.disk(newcomer).wipe();
+    run.world()
+        .runUntil(
+            () ->
+                run.cluster().archive.keys().stream().filter(key -> key.contains(folder)).count()
+                    > 2,
+            Duration.ofSeconds(30));
+    run.cluster().kill(newcomer);
+    assertThat(Purges.search(run.cluster(), EAST).toString()).contains(folder);
+    run.world().disk(newcomer).wipe();
     run.delete(EAST);
-    run.app.answer(EAST, Purges.START);
+    run.app().answer(EAST, Purges.START);
     run.seconds(20);
 
     run.planSeats(0, 1, 2);
 
-    Purges.await(run.cluster, run.app, EAST);
+    Purges.await(run.cluster(), run.app(), EAST);
     run.assertNoText(EAST);
   }
 
   @Test
   void aMovedArchiveIsSearchedAgain() {
-    Run run = Run.start(ErasureProceduresTest::withArchive);
+    ErasureRun run = ErasureRun.start(ErasureRun::withArchive);
     run.postIntoTheArchive();
     Map<String, byte[]> copied = new HashMap<>();
-    run.cluster.archive.keys().forEach(key -> copied.put(key, run.cluster.archive.object(key)));
+    run.cluster().archive.keys().forEach(key -> copied.put(key, run.cluster().archive.object(key)));
     run.delete(EAST);
     run.purgeAndSearch(EAST);
 
-    run.cluster.archive.moveTo("second", copied);
-    for (int node : run.cluster.nodes(EAST, Role.LOG)) {
-      run.cluster.kill(node);
-      run.cluster.start(node);
-      run.cluster.awaitReady(Duration.ofSeconds(30));
+    run.cluster().archive.moveTo("second", copied);
+    for (int node : run.cluster().nodes(EAST, Role.LOG)) {
+      run.cluster().kill(node);
+      run.cluster().start(node);
+      run.cluster().awaitReady(Duration.ofSeconds(30));
     }
 
-    Purges.await(run.cluster, run.app, EAST);
+    Purges.await(run.cluster(), run.app(), EAST);
     run.assertNoText(EAST);
   }
 
   @Test
   void aShortTextGoesOnceAllNodesCanReadItsErasedForm() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.seconds(2);
     String longIds =
         "{'actor':%1$d,'id':%1$d,'restaurant':%1$d,'time':1700000000000,'type':'checkin','text':'PIN3'}"
@@ -327,65 +210,59 @@ class ErasureProceduresTest {
             .formatted(Long.MAX_VALUE);
     List<String> events =
         List.of(
-            run.app.review(CROWD, 1, "PIN1"),
-            run.app.edit(CROWD, 3, 1, "PIN2"),
-            run.app.delete(CROWD, 2, 1),
+            run.app().review(CROWD, 1, "PIN1"),
+            run.app().edit(CROWD, 3, 1, "PIN2"),
+            run.app().delete(CROWD, 2, 1),
             longIds.replace('\'', '"'),
             itsDelete.replace('\'', '"'));
-    run.app.save(EAST, events);
+    run.app().save(EAST, events);
     assertThat(run.filesWith("PIN")).isNotEmpty();
 
-    Arrays.stream(Dc.values()).forEach(dc -> Purges.purge(run.cluster, run.app, dc));
+    Arrays.stream(Dc.values()).forEach(dc -> Purges.purge(run.cluster(), run.app(), dc));
 
     assertThat(run.filesWith("PIN")).isEmpty();
     // The identities and the row store are then made from erased events.
-    for (int node : run.cluster.nodes(EAST, Role.LOG)) {
-      run.cluster.kill(node);
-      run.world.disk(node).wipe();
-      run.cluster.start(node);
-      run.cluster.awaitReady(Duration.ofSeconds(30));
+    for (int node : run.cluster().nodes(EAST, Role.LOG)) {
+      run.cluster().kill(node);
+      run.world().disk(node).wipe();
+      run.cluster().start(node);
+      run.cluster().awaitReady(Duration.ofSeconds(30));
     }
-    run.operator.reach("start", "moved");
-    assertThat(run.app.answer(EAST, App.write(events)).json().get("duplicates").asInt())
+    run.operator().reach("start", "moved");
+    assertThat(run.app().answer(EAST, App.write(events)).json().get("duplicates").asInt())
         .isEqualTo(events.size());
     assertThat(run.admin(EAST, "export").text()).contains("erased").doesNotContain("PIN");
   }
 
   @Test
   void noShortTextIsErasedAndNoPurgeIsDoneWhileANodeMayBeOfAnEarlierRelease() {
-    Run run = Run.start();
+    ErasureRun run = ErasureRun.start();
     run.postIntoRowFiles();
-    int silent = run.cluster.nodes(WEST, Role.ROW)[0];
-    int[] logs = run.cluster.nodes(EAST, Role.LOG);
-    run.cluster.kill(silent);
-    run.cluster.kill(logs);
-    for (int node : logs) {
-      List.of("log-0", "log-1")
-          .forEach(
-              log -> run.world.disk(node).folder(log).folder("raft").delete("erases-short-texts"));
-    }
-    run.cluster.start(logs);
-    run.app.save(EAST, run.app.review(CROWD, 5, "PIN1"), run.app.delete(CROWD, 6, 5));
-    run.app.answer(EAST, Purges.START);
+    int silent = run.cluster().nodes(WEST, Role.ROW)[0];
+    run.cluster().kill(silent);
+    run.forgetThatAllNodesHaveMet();
+    run.app().save(EAST, run.app().review(CROWD, 5, "PIN1"), run.app().delete(CROWD, 6, 5));
+    run.app().answer(EAST, Purges.START);
     run.seconds(15);
 
     assertThat(run.admin(EAST, "purge").text())
         .contains("running", "west-row-0 is not known to run release 0.9.1");
     assertThat(run.filesWith("PIN")).anyMatch(file -> file.startsWith("east-log"));
-    run.cluster.start(silent);
-    Purges.await(run.cluster, run.app, EAST);
+    run.cluster().start(silent);
+    Purges.await(run.cluster(), run.app(), EAST);
     assertThat(run.filesWith("PIN")).noneMatch(file -> file.startsWith("east"));
   }
 
   @Test
   void anEditWaitsEvenIfItsPostNeverCameOrIsErasedAlready() {
-    Run run = Run.start();
-    run.app.save(EAST, run.app.edit(CROWD, 3, 1, Purges.text(1)), run.app.delete(CROWD, 2, 1));
+    ErasureRun run = ErasureRun.start();
+    run.app()
+        .save(EAST, run.app().edit(CROWD, 3, 1, Purges.text(1)), run.app().delete(CROWD, 2, 1));
     assertThat(run.waiting(CROWD)).isOne();
     run.purgeAndSearch(EAST);
     assertThat(run.waiting(CROWD)).isZero();
 
-    run.app.save(EAST, run.app.edit(CROWD, 4, 1, Purges.text(2)));
+    run.app().save(EAST, run.app().edit(CROWD, 4, 1, Purges.text(2)));
     assertThat(run.waiting(CROWD)).isOne();
   }
 }

@@ -16,6 +16,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.Archived;
+import feedshift.runtime.archive.ObjectStore.Source;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -116,7 +117,11 @@ final class Archiver {
   }
 
   private void startJob() {
-    if (edits.mayHaveUpload()) {
+    if (archive.ownership() == Archive.Ownership.UNKNOWN) {
+      group.loop().schedule(PERIOD, this::next);
+      return;
+    }
+    if (edits.mayHaveUpload() && archive.isOwned()) {
       run(() -> {
         edits.finishUploads();
         return true;
@@ -205,7 +210,10 @@ final class Archiver {
     // A client that gives up interrupts its thread, which must not close the log's own descriptor.
     try (DiskFile file = segment.openAgain()) {
       ArchivedSegment damaged = first <= catalog.lastIndex() ? old.find(first) : null;
-      if (damaged != null && damaged.size() == cursor.offset()) {
+      if (!archive.isOwned()) {
+        // This key follows from the content, so the upload replaces nothing that the owner has.
+        records = archive.put(catalog.recordsName(first), file::read, cursor.offset());
+      } else if (damaged != null && damaged.size() == cursor.offset()) {
         // Releases before 0.8.0 made other keys, and a new one would leave the damaged object.
         records = damaged.records();
         archive.replace(records, file::read);
@@ -215,12 +223,7 @@ final class Archiver {
       }
     }
     byte[] index = marks.encode(cursor.offset());
-    Archive.Copy indexCopy =
-        archive.put(
-            catalog.marksName(first),
-            (position, into, offset, length) ->
-                System.arraycopy(index, (int) position, into, offset, length),
-            index.length);
+    Archive.Copy indexCopy = archive.put(catalog.marksName(first), Source.of(index), index.length);
     old.replace(segment, new ArchivedSegment(archive, first, last, records, indexCopy));
     return true;
   }

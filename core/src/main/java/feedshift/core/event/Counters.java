@@ -39,6 +39,9 @@ public final class Counters {
   private Counters() {}
 
   public static void count(EventView event, Sink sink) {
+    if (ImpliedDelete.is(event)) {
+      return;
+    }
     sink.raise(Subject.USER, event.actor(), 0, actorSlot(event.type()));
     countForOthers(event, sink);
   }

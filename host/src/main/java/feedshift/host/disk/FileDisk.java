@@ -83,6 +83,12 @@ public final class FileDisk implements Disk {
     return path.toFile().getUsableSpace();
   }
 
+  /** The device's number is left out, since it can change at a reboot. */
+  @Override
+  public String identity() {
+    return Io.get(() -> Files.getAttribute(path, "unix:ino")).toString();
+  }
+
   /** The size of all files in here, at any depth. */
   public long usedBytes() {
     return files(path.toFile()).mapToLong(File::length).sum();

@@ -39,7 +39,8 @@ public final class ArchiveProbe {
     ArchiveProbe probe = archive == null ? null : new ArchiveProbe(host, archive);
     GaugeWithCallback.builder()
         .name("feedshift_archive_down")
-        .help("1 if this node has an archive, and cannot write to it or read that back")
+        .help(
+            "1 if this node has an archive, and does not own it, or cannot write to it or read that back")
         .callback(out -> out.call(probe != null && probe.isDown() ? 1 : 0))
         .register(host.metrics());
     CounterWithCallback.builder()
@@ -54,7 +55,9 @@ public final class ArchiveProbe {
 
   /** An archive may take a probe and still refuse a file, as a proxy with a size limit does. */
   private boolean isDown() {
-    return host.nanoTime() - upUntil >= 0 || archive.hasFailedUpload(PERIOD.multipliedBy(2));
+    return host.nanoTime() - upUntil >= 0
+        || archive.ownership() == Archive.Ownership.FOREIGN
+        || archive.hasFailedUpload(PERIOD.multipliedBy(2));
   }
 
   private void run() {

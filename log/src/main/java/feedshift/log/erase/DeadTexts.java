@@ -31,10 +31,15 @@ final class DeadTexts {
 
   private final Host host;
   private final DirectoryKeeper directory;
+  private final KeptTexts kept = new KeptTexts();
 
   DeadTexts(Host host, DirectoryKeeper directory) {
     this.host = host;
     this.directory = directory;
+  }
+
+  KeptTexts kept() {
+    return kept;
   }
 
   /** Whether a place holds a delete of the post that a post or an edit is about. */
@@ -48,6 +53,8 @@ final class DeadTexts {
     boolean isDue = ErasedText.fitsIn(event) && isDead(event, horizon);
     if (isDue) {
       ErasedText.erase(event);
+    } else if (ErasedText.lacksRoom(event) && isDead(event, horizon)) {
+      kept.note(event.actor());
     }
     return isDue;
   }

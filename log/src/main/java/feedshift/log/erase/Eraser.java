@@ -7,6 +7,7 @@ import feedshift.consensus.upkeep.LogEditor;
 import feedshift.core.api.DcState;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi.Place;
+import feedshift.log.archive.ClaimKeeper;
 import feedshift.log.partition.DiskReserve;
 import feedshift.log.partition.LogEntry;
 import feedshift.log.partition.LogPoint;
@@ -21,6 +22,8 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
+import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.Archive.Ownership;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,7 +116,9 @@ public final class Eraser {
    * thread.
    */
   public SizedEvents makeErasable(SizedEvents events) {
-    return saved.coverShortTexts() ? events.withRoomForErasure() : events;
+    return saved.coverShortTexts() || partition.layout().config().beganWithShortTexts()
+        ? events.withRoomForErasure()
+        : events;
   }
 
   /** Safe on any thread. */
@@ -155,8 +160,10 @@ public final class Eraser {
     String why = obstacle;
     if (whole != null && stillHolds(whole)) {
       if (whole.leftover().isEmpty()) {
-        finishedPurge = whole.goal().purge();
+        String kept = KeptTexts.explain(whole.files().done());
+        finishedPurge = kept.isEmpty() ? whole.goal().purge() : 0;
         clean = whole.goal().horizon();
+        why = !kept.isEmpty() && whole.goal().purge() >= orders.purge() ? kept : why;
       } else if (whole.goal().purge() >= orders.purge()) {
         why = "texts may be left in " + whole.leftover() + ": delete that, and purge again";
       }
@@ -168,8 +175,8 @@ public final class Eraser {
   /** What a pass that begins now covers, beside the log's own files. */
   private List<String> coverage() {
     List<String> parts = new ArrayList<>(ArchiveScope.of(partition).parts());
-    // The passes of releases up to 0.9.0 left those.
-    parts.add("texts/short");
+    // The passes of releases up to 0.9.1 left some of those, and did not say so.
+    parts.add("texts/all-short");
     return parts;
   }
 
@@ -192,8 +199,19 @@ public final class Eraser {
                         ? CompletableFuture.completedFuture(new Progress.Pass(goal, coverage()))
                         : step(progress.pass(), threads),
                 loop)
+            .thenApply(this::withKeptTexts)
             .whenCompleteAsync((reached, _) -> save(generation, progress, reached), threads)
             .whenCompleteAsync((reached, failure) -> stepped(reached, failure, threads), loop);
+  }
+
+  private Progress.@Nullable Pass withKeptTexts(Progress.@Nullable Pass reached) {
+    return reached == null ? null : reached.noting(texts.kept().addTo(reached.files().done()));
+  }
+
+  /** Whether the last whole pass has had to leave a text of an author. Safe on any thread. */
+  boolean mayKeepTextOf(long author) {
+    Progress.Pass whole = Progress.decode(note().content()).whole();
+    return whole != null && KeptTexts.mayInclude(whole.files().done(), author);
   }
 
   /** The pass to begin now, if any. A purge takes the place of a routine pass. */
@@ -209,6 +227,15 @@ public final class Eraser {
     Progress.Pass whole = progress.whole();
     boolean isPurgeDue = orders.horizon().holds(orders.wanted()) && owesPurge(progress);
     Progress.Pass running = progress.pass();
+    // An archive that is another cluster's may stay so, and must not keep texts on the disk.
+    boolean skipsArchive =
+        ownership() == Ownership.FOREIGN && hasPassed(LOCAL_PERIOD, progress.searchedAt());
+    if (skipsArchive) {
+      return running != null && !running.goal().isWhole()
+          ? null
+          : new Progress.Goal(
+              0, orders.horizon(), Math.max(1, end.index()), false, false, host.wallMillis());
+    }
     if (running != null && (!isPurgeDue || running.goal().isUrgent())) {
       return null;
     }
@@ -223,6 +250,21 @@ public final class Eraser {
             isPurgeDue,
             host.wallMillis())
         : null;
+  }
+
+  private Ownership ownership() {
+    Archive archive = partition.archive();
+    return archive == null ? Ownership.OWNED : archive.ownership();
+  }
+
+  private void requireOwnArchive() {
+    Archive archive = partition.archive();
+    if (archive != null && archive.ownership() == Ownership.FOREIGN) {
+      throw new Refused(Refused.Reason.NOT_READY, ClaimKeeper.refusal(archive, partition.home()));
+    }
+    if (ownership() == Ownership.UNKNOWN) {
+      throw new Refused(Refused.Reason.NOT_READY, "it has yet to reach and claim its archive");
+    }
   }
 
   private boolean owesPurge(Progress progress) {
@@ -255,6 +297,7 @@ public final class Eraser {
               .editLocal(pass.nextIndex(), texts.ownEditor(horizon), DiskReserve.BYTES, threads)
               .thenApplyAsync(index -> afterLocalFile(pass.at(index)), threads);
       case ARCHIVE -> {
+        requireOwnArchive();
         ArchiveScope scope = ArchiveScope.of(partition);
         yield editor
             .editArchived(

@@ -5,6 +5,7 @@ import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.event.ErasedText;
 import feedshift.core.event.EventView;
+import feedshift.core.event.ImpliedDelete;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.Places;
 import feedshift.runtime.ByteReader;
@@ -43,9 +44,8 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
     });
   }
 
-  CompletableFuture<ErasureApi.Waiting> waiting(ErasureApi.WaitingQuery query) {
-    return read(
-        () -> new ErasureApi.Waiting(texts.deletedBeyond(query.author(), query.clean(), end)));
+  CompletableFuture<ErasureApi.Waiting> waiting(long author, Place clean) {
+    return read(() -> new ErasureApi.Waiting(texts.deletedBeyond(author, clean, end)));
   }
 
   /** Takes the texts out of an export's range that its files may yet hold. */
@@ -60,11 +60,13 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
       ByteWriter erased = new ByteWriter();
       EventView event = new EventView();
       for (ByteReader in = new ByteReader(range.events()); in.hasRemaining(); ) {
-        if (event.wrapNext(in).isErased()
-            && !texts.isDead(event, query.to())
-            && texts.isDead(event, end)) {
-          throw new Refused(
-              Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
+        if (event.wrapNext(in).isErased() && !texts.isDead(event, query.to())) {
+          if (texts.isDead(event, horizon)) {
+            throw new Refused(
+                Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
+          }
+          // The log had lost this delete, and has saved it again only after the export's cut.
+          ImpliedDelete.of(event).writeSized(out);
         }
         boolean mayBeDead =
             erases && event.hasText() && (!event.type().isPost() || deleted.contains(event.id()));

@@ -23,6 +23,8 @@ final class OrdersRecovery {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY = Duration.ofSeconds(1);
 
+  private static final long LONG_AGO = 1;
+
   private final Partition partition;
   private final Loop loop;
   private final Provenance provenance;
@@ -145,7 +147,9 @@ final class OrdersRecovery {
     if (!end.holds(Places.max(orders.wanted(), orders.horizon()))) {
       return false;
     }
-    saved.raiseDurably(orders, partition.host().wallMillis());
+    // The texts that it has copied may have waited for days, so its first pass is due at once.
+    boolean hasCopiedDueTexts = !orders.horizon().equals(Places.START);
+    saved.raiseDurably(orders, hasCopiedDueTexts ? LONG_AGO : partition.host().wallMillis());
     boolean hasAllOfTheRefill =
         !(followsRefill && isCarrying) && abroad.silent() <= Layout.RAFT_REPLICAS / 2;
     if (hasAllOfTheRefill) {

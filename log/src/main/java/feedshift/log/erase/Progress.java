@@ -60,7 +60,10 @@ public record Progress(@Nullable Pass pass, long searchedAt, @Nullable Pass whol
 
     /** Without the parts of the archive that it is about to pass over. */
     Pass within(ArchiveScope scope) {
-      List<String> done = files.done().stream().filter(name -> !scope.hasLost(name)).toList();
+      return noting(files.done().stream().filter(name -> !scope.hasLost(name)).toList());
+    }
+
+    Pass noting(List<String> done) {
       return new Pass(
           goal,
           stage,

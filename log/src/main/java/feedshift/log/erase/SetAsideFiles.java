@@ -22,7 +22,8 @@ public final class SetAsideFiles {
   /**
    * How far a pass has come.
    *
-   * @param done names in the data folder, and names with a slash for what else the pass covers
+   * @param done names in the data folder, and names with a slash for what else the pass covers or
+   *     has left
    * @param folder the old log that is under way, or empty
    * @param file the last of its files that is done
    */

@@ -45,6 +45,13 @@ public final class Archive {
   /** An archived file, with the hash that ends its key. */
   public record Copy(String name, long size, long hash) {}
 
+  /** Whether this node may overwrite objects. A copy of its cluster has the same keys. */
+  public enum Ownership {
+    UNKNOWN,
+    OWNED,
+    FOREIGN
+  }
+
   @SuppressWarnings("ThreadLocalUsage") // a simulation has many nodes on one thread
   private final ThreadLocal<Boolean> mayWait = ThreadLocal.withInitial(() -> false);
 
@@ -59,6 +66,7 @@ public final class Archive {
   private final Counter bytes;
   private final AtomicLong damageCount = new AtomicLong();
   private final Map<String, Long> failedUploads = new ConcurrentHashMap<>();
+  private volatile Ownership ownership = Ownership.OWNED;
 
   /** The prefix starts every key of this node, and its last part is the node's name. */
   public Archive(Host host, ObjectStore store, String prefix) {
@@ -79,6 +87,38 @@ public final class Archive {
   /** See {@link ObjectStore#location}. */
   public String location() {
     return store.location();
+  }
+
+  /** See {@link ObjectStore#identity}. */
+  public String identity() {
+    requireOwnThread(prefix);
+    return store.identity();
+  }
+
+  public Ownership ownership() {
+    return ownership;
+  }
+
+  public boolean isOwned() {
+    return ownership == Ownership.OWNED;
+  }
+
+  public void setOwnership(Ownership ownership) {
+    this.ownership = ownership;
+  }
+
+  /** Reads an object whose key has no hash. Throws {@link DamagedData} if it is missing. */
+  public byte[] readSmall(String name, int size) {
+    requireOwnThread(name);
+    byte[] content = new byte[size];
+    store.read(pathOf(name), 0, content, 0, size);
+    return content;
+  }
+
+  /** Writes such an object, and does not read it back. */
+  public void putSmall(String name, byte[] content) {
+    requireOwnThread(name);
+    store.put(pathOf(name), Source.of(content), content.length);
   }
 
   /** How often a read has found an object missing or damaged. */
@@ -136,9 +176,15 @@ public final class Archive {
     return copy;
   }
 
-  /** The same under a hash of the caller's, which no content may share that cannot stand for it. */
+  /**
+   * The same under a hash of the caller's, which no content may share that cannot stand for it.
+   * That can overwrite other bytes, so only the owner may do it.
+   */
   public void put(Copy copy, Source content) {
     requireOwnThread(copy.name());
+    if (!isOwned()) {
+      throw new UncheckedIOException(new IOException("this node does not own " + keyOf(copy)));
+    }
     upload(
         copy,
         hashOf(content, copy.size()),
@@ -306,7 +352,7 @@ public final class Archive {
         : "";
   }
 
-  private String pathOf(String name) {
+  public String pathOf(String name) {
     return name.startsWith(PARENT)
         ? prefix.substring(0, prefix.lastIndexOf('/') + 1) + name.substring(PARENT.length())
         : prefix + "/" + name;

@@ -14,6 +14,11 @@ public interface ObjectStore {
   @FunctionalInterface
   interface Source {
     void read(long position, byte[] into, int offset, int length);
+
+    static Source of(byte[] bytes) {
+      return (position, into, offset, length) ->
+          System.arraycopy(bytes, (int) position, into, offset, length);
+    }
   }
 
   /** Durably stores an object, in place of any with that key. Keys have parts between slashes. */
@@ -43,6 +48,11 @@ public interface ObjectStore {
 
   /** Tells this store from any other. It holds no secret, and makes no call. */
   String location();
+
+  /** The same for each location under which a store can be reached, and another for its copy. */
+  default String identity() {
+    return location();
+  }
 
   /** The threads that may wait for this store. Nothing else needs them. */
   Executor threads();

@@ -36,8 +36,11 @@ public final class StoreEraser {
 
   private static final Duration CHECK = Duration.ofMillis(250);
 
-  /** When all copies were last merged, in Unix milliseconds. */
-  public record MergedAt(long millis) {}
+  /** A new copy may bring texts that have waited for days. This leaves its move time to end. */
+  private static final Duration WAIT_OF_NEW_COPY = Duration.ofHours(12);
+
+  /** When the period began, in Unix milliseconds, and how far all copies were clean by then. */
+  public record MergedAt(long millis, long[] goal) {}
 
   private final StoreNode node;
   private final Host host;
@@ -68,7 +71,8 @@ public final class StoreEraser {
     this.oldestNeededCut = oldestNeededCut;
     host = node.host();
     cleanFiles = new CleanFiles(node);
-    mergedAt = new SmallFile<>(host.disk(), "merged-at", 1, Codec.of(MergedAt.class));
+    mergedAt =
+        new SmallFile<>(host.disk(), "merged-at", 1, Codec.of(MergedAt.class).paddedWithZeros(1));
     wanted = new long[node.layout().streams()];
   }
 
@@ -128,15 +132,21 @@ public final class StoreEraser {
       last = mergedAt.read();
     } catch (DamagedData e) {
       LOG.warn("the row files are merged early: {}", e.getMessage());
-      last = new MergedAt(0);
+      last = new MergedAt(0, horizon);
     }
     long period = PERIOD.toMillis() + Math.floorMod(Bytes.mix(host.node()), STAGGER.toMillis());
     if (last == null || (routineGoal != null && Positions.hold(clean, routineGoal))) {
-      mergedAt.replaceDurably(new MergedAt(host.wallMillis()));
+      mergedAt.replaceDurably(
+          new MergedAt(host.wallMillis(), Objects.requireNonNullElse(routineGoal, horizon)));
       routineGoal = null;
     } else if (routineGoal == null && Math.abs(host.wallMillis() - last.millis()) >= period) {
       routineGoal = horizon;
       node.loop().execute(this::startMerging);
+    } else if (last.goal().length == clean.length && !Positions.hold(clean, last.goal())) {
+      long earlier = host.wallMillis() - period + WAIT_OF_NEW_COPY.toMillis();
+      if (earlier < last.millis()) {
+        mergedAt.replaceDurably(new MergedAt(earlier, last.goal()));
+      }
     }
   }
 

@@ -1,0 +1,24 @@
+package feedshift.core.event;
+
+/**
+ * The delete that an erased event proves, for a log that has lost the real one. It has its post's
+ * identity, so it takes no id that the author may yet use. It raises no counter, since the real
+ * delete may be sent again.
+ */
+public final class ImpliedDelete {
+  /** With the identity, this time early in 2000 tells it from a delete that an app has sent. */
+  private static final long TIME = 946_684_800_410L;
+
+  private ImpliedDelete() {}
+
+  /** That of the post which a post or an edit is about. */
+  public static Event of(EventView erased) {
+    long post = PostState.postId(erased);
+    return new Event(
+        erased.actor(), post, TIME, EventType.DELETE, erased.actor(), post, 0, null, null);
+  }
+
+  static boolean is(EventView event) {
+    return event.time() == TIME && event.type() == EventType.DELETE && event.id() == event.post();
+  }
+}

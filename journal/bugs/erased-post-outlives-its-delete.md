@@ -1,0 +1,27 @@
+# An erased post in the archive outlived its delete
+
+## Found by
+
+A review of the code, by a model. It was a known issue.
+
+## How it showed
+
+Both data centers went back to disks from before a delete whose post was erased in the archive. Copies that were built from the archive differed from the restored ones, and an export could not be imported whole.
+
+## Cause
+
+The archive is edited in place, and does not go back with the disks.
+
+## Fix
+
+An erased event proves a delete. So a log replica gives out no range with such an event until its log has a delete of that post, and saves one itself (`LostDeletes`). An export whose cut is older gets that delete as a line too.
+The delete has its post's identity, so it takes no id from the author, and it raises no counter, so the real one counts once if it is sent again.
+
+Each erased event in a range costs one look-up in the post directory. A post is shown from the restored stores until something reads its part of the archive.
+A data center that went back alone may save such a delete just before the real one arrives, which changes no answer.
+
+Treating an erased event as deleted, with no event in the log, was dropped: the restored copies would never have heard of it.
+
+## Test
+
+`ErasedPastTest`.

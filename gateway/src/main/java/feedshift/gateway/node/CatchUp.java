@@ -9,7 +9,12 @@ import java.util.ArrayDeque;
  * since the link returned. See journal/catching-up.md.
  *
  * <p>Nobody here saw when the other side saved the events of the partition, so they count as spread
- * evenly over it. Times are in nanoseconds.
+ * evenly over it.
+ *
+ * <p>The age of the last event that is shown measures the gain only under a steady load. After a
+ * flood, it hardly falls until the flood's events are through, and then drops at once. So it also
+ * counts as gain that the number of events still to be shown falls, at a pace that ends the
+ * catch-up as soon. Times are in nanoseconds.
  */
 final class CatchUp {
   /** Any catch-up has the promised ten seconds, less the time that it takes to notice the link. */
@@ -28,11 +33,18 @@ final class CatchUp {
 
   private final long healedAt;
   private final long partedAt;
+
+  /** From when the backlog must fall. */
+  private final long fallsFrom;
+
   private final ArrayDeque<Mark> ahead = new ArrayDeque<>();
   private Mark passed;
 
   /** The last event that is shown, which lies between the passed mark and the next. */
   private Mark reached;
+
+  /** The events that were still to be shown at the first sample, or -1 before it. */
+  private long firstBacklog = -1;
 
   /**
    * @param partedAt when this side last had all of the other's events
@@ -41,6 +53,7 @@ final class CatchUp {
   CatchUp(long partedAt, long healedAt, long shown) {
     this.partedAt = partedAt;
     this.healedAt = healedAt;
+    fallsFrom = healedAt + ALLOWED;
     passed = new Mark(partedAt, shown);
     reached = passed;
   }
@@ -49,6 +62,7 @@ final class CatchUp {
   CatchUp(CatchUpTimes times) {
     partedAt = times.partedAt() * MILLI;
     healedAt = times.healedAt() * MILLI;
+    fallsFrom = Math.max(healedAt + ALLOWED, times.servesUntil() * MILLI);
     passed = new Mark(times.savedAt() * MILLI, times.shown());
     reached = passed;
   }
@@ -65,6 +79,9 @@ final class CatchUp {
   /** Takes a sample of how many events the other side has saved. */
   void saved(long at, long events) {
     ahead.add(new Mark(at, events));
+    if (firstBacklog < 0) {
+      firstBacklog = Math.max(0, events - reached.events());
+    }
   }
 
   /** Until when the catch-up is fast enough, now that it shows so many events. */
@@ -79,6 +96,16 @@ final class CatchUp {
       savedAt += (long) (part * (next.at() - passed.at()));
     }
     reached = new Mark(savedAt, shown);
-    return healedAt + Math.max(ALLOWED, START_UP + (long) ((savedAt - partedAt) / LEAST_SPEED));
+    long byAge = healedAt + START_UP + (long) ((savedAt - partedAt) / LEAST_SPEED);
+    return Math.max(byAge, deadlineByBacklog(shown));
+  }
+
+  private long deadlineByBacklog(long shown) {
+    long backlog = ahead.isEmpty() ? 0 : ahead.getLast().events() - shown;
+    if (backlog >= firstBacklog) {
+      return healedAt + ALLOWED;
+    }
+    long end = healedAt + ALLOWED + (long) ((healedAt - partedAt) / (LEAST_SPEED - 1));
+    return end - (long) ((double) Math.max(0, end - fallsFrom) * backlog / firstBacklog);
   }
 }

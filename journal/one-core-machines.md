@@ -44,7 +44,7 @@ With 70 log nodes, two would have had two replicas. A large log now grows by who
 
 Profiling the simulation was cheap and worth it. Its nodes take no simulated time to work, but their code is the real one, at the real size of the cluster.
 
-**Still open.** A gateway that asks control for its status during an election may be taken for one that cannot reach the leader. A follower then forwards its polls for a minute. After the simulation's start that held for all gateways, and gave one follower 4,670 messages a second.
+**[Fixed later](bugs/follower-forwards-all-polls.md).** A gateway that asks control for its status during an election may be taken for one that cannot reach the leader. A follower then forwards its polls for a minute. After the simulation's start that held for all gateways, and gave one follower 4,670 messages a second.
 
 ## Loading with rare cuts
 

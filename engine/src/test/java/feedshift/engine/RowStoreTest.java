@@ -165,6 +165,24 @@ class RowStoreTest {
   }
 
   @Test
+  void noFlushTakesAWorkerHoweverUrgentItIs() {
+    Rig rig = new Rig(3, 5000);
+    rig.starved = true;
+    rig.starvesFlushers = true;
+    for (int i = 0; i < 100; i++) {
+      rig.append(10, false);
+      rig.world.runFor(Duration.ofMillis(1));
+    }
+    assertThat(rig.rowFiles()).isEmpty();
+
+    rig.endStarvation();
+    rig.settle();
+    assertThat(rig.store.isBehind()).isFalse();
+    rig.losePowerAndOpen();
+    assertThat(rig.appended()).isEqualTo(100);
+  }
+
+  @Test
   void aFullDiskHoldsAppendersBackUntilThereIsRoom() {
     Rig rig = new Rig(4, 2000);
     rig.append(50, true);

@@ -5,12 +5,15 @@ import feedshift.host.os.Linux;
 import feedshift.runtime.AsyncReads;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +27,8 @@ final class ChannelFile implements DiskFile {
   private static final int SLICE_BYTES = 256 << 10;
 
   private static final long CLOSE_RETRY_NANOS = 100_000;
+
+  final Object key;
 
   private final Path path;
   private final FileChannel channel;
@@ -46,6 +51,16 @@ final class ChannelFile implements DiskFile {
                 Set.of(
                     StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
                 PrivateFiles.FILE));
+    key = keyOf(path);
+  }
+
+  /** What tells a file from all others, whatever it is renamed to. A missing one equals none. */
+  static Object keyOf(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    } catch (IOException _) {
+      return new Object();
+    }
   }
 
   @Override

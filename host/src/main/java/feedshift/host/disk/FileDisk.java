@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A folder on a real file system. Only its owner can use the files and folders that it makes. */
 public final class FileDisk implements Disk {
@@ -25,12 +26,20 @@ public final class FileDisk implements Disk {
   /** Shared by a folder and all folders inside it. */
   private final Set<ChannelFile> openFiles;
 
+  private final @Nullable Shrinker shrinker;
+
   /** Opens a folder, durably creating it if it is missing. It takes no lock. */
   public FileDisk(Path path) {
-    this(path.toAbsolutePath(), ConcurrentHashMap.newKeySet());
+    this(path, null);
   }
 
-  private FileDisk(Path path, Set<ChannelFile> openFiles) {
+  /** The same for a folder that no other process reads, whose large files can go piece by piece. */
+  public FileDisk(Path path, @Nullable Shrinker shrinker) {
+    this(path.toAbsolutePath(), ConcurrentHashMap.newKeySet(), shrinker);
+  }
+
+  private FileDisk(Path path, Set<ChannelFile> openFiles, @Nullable Shrinker shrinker) {
+    this.shrinker = shrinker;
     this.path = path;
     this.openFiles = openFiles;
     createDurably(path, PrivateFiles.FOLDER);
@@ -38,7 +47,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public Disk folder(String name) {
-    FileDisk inner = new FileDisk(path.resolve(name), openFiles);
+    FileDisk inner = new FileDisk(path.resolve(name), openFiles, shrinker);
     // A folder from release 0.1.0 or from a backup may be open to others.
     Set<PosixFilePermission> wanted = PrivateFiles.FOLDER.value();
     if (!wanted.containsAll(Io.get(() -> Files.getPosixFilePermissions(inner.path)))) {
@@ -80,7 +89,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return path.toFile().getUsableSpace();
+    return path.toFile().getUsableSpace() + (shrinker == null ? 0 : shrinker.owedBytes());
   }
 
   /** The device's number is left out, since it can change at a reboot. */
@@ -123,11 +132,19 @@ public final class FileDisk implements Disk {
     });
   }
 
-  private static void deleteTree(Path root) {
+  private void deleteTree(Path root) {
     if (Files.isDirectory(root, LinkOption.NOFOLLOW_LINKS)) {
-      entries(root).forEach(FileDisk::deleteTree);
+      entries(root).forEach(this::deleteTree);
+    }
+    if (shrinker != null && shrinker.wants(root) && !isOpen(root) && shrinker.tryToDelete(root)) {
+      return;
     }
     Io.run(() -> Files.deleteIfExists(root));
+  }
+
+  private boolean isOpen(Path file) {
+    Object key = ChannelFile.keyOf(file);
+    return openFiles.stream().anyMatch(open -> open.key.equals(key));
   }
 
   private static void createDurably(Path folder, FileAttribute<?>... mode) {

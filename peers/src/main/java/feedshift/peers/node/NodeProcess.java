@@ -35,7 +35,9 @@ final class NodeProcess implements AutoCloseable {
 
     /** What merges, and other upkeep that earlier writes have left, take. */
     double upkeep() {
-      return byThread.getOrDefault("background", 0.0) + byThread.getOrDefault("worker", 0.0);
+      return byThread.getOrDefault("background", 0.0)
+          + byThread.getOrDefault("worker", 0.0)
+          + byThread.getOrDefault("flusher", 0.0);
     }
   }
 

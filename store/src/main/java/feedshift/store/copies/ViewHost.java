@@ -211,6 +211,16 @@ final class ViewHost implements Host {
   }
 
   @Override
+  public boolean isInBackground() {
+    return host.isInBackground();
+  }
+
+  @Override
+  public Executor flushers() {
+    return host.flushers();
+  }
+
+  @Override
   public CpuTimes cpuTimes() {
     return host.cpuTimes();
   }

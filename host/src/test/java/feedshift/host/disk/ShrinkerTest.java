@@ -1,0 +1,79 @@
+package feedshift.host.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShrinkerTest {
+  private static final long MIB = 1 << 20;
+  private static final long BYTES = 20 * MIB;
+
+  @TempDir Path folder;
+
+  private final List<Runnable> tasks = new ArrayList<>();
+  private Runnable onRest = () -> {};
+  private final Shrinker shrinker = new Shrinker(tasks::add, _ -> onRest.run());
+
+  @Test
+  void aLargeFileLosesItsNameAtOnceAndItsSpaceInSmallPieces() throws IOException {
+    Disk disk = new FileDisk(folder, shrinker);
+    largeFile(disk.folder("shard"), "rows").close();
+    List<Long> mebibytesAtRests = new ArrayList<>();
+    try (FileChannel spy = FileChannel.open(folder.resolve("shard/rows"))) {
+      onRest = () -> mebibytesAtRests.add(Io.get(spy::size) / MIB);
+
+      disk.delete("shard");
+      assertThat(disk.list()).isEmpty();
+      assertThat(shrinker.owedBytes()).isEqualTo(BYTES);
+
+      tasks.forEach(Runnable::run);
+    }
+
+    assertThat(mebibytesAtRests).containsExactly(16L, 12L, 8L, 4L);
+    assertThat(shrinker.owedBytes()).isZero();
+  }
+
+  @Test
+  void oneThatIsStillOpenStaysWholeWhateverItIsCalled() {
+    Disk disk = new FileDisk(folder, shrinker);
+    try (DiskFile file = largeFile(disk, "draft")) {
+      disk.rename("draft", "rows");
+
+      disk.delete("rows");
+      tasks.forEach(Runnable::run);
+
+      assertThat(disk.list()).isEmpty();
+      assertThat(file.size()).isEqualTo(BYTES);
+    }
+  }
+
+  @Test
+  void soDoesOneThatHasASecondName() throws IOException {
+    Disk disk = new FileDisk(folder, shrinker);
+    largeFile(disk, "rows").close();
+    Path backup = Files.createLink(folder.resolve("backup"), folder.resolve("rows"));
+    Files.createSymbolicLink(folder.resolve("link"), backup);
+
+    disk.delete("rows");
+    disk.delete("link");
+    tasks.forEach(Runnable::run);
+
+    assertThat(disk.list()).containsExactly("backup");
+    assertThat(backup).hasSize(BYTES);
+  }
+
+  private static DiskFile largeFile(Disk disk, String name) {
+    DiskFile file = disk.open(name);
+    file.write(BYTES - 1, new byte[1], 0, 1);
+    return file;
+  }
+}

@@ -187,6 +187,7 @@ final class Leader {
 
   void trailing(PeerApi.Trailing trailing) {
     flow.heardRemoteLag(trailing.millis(), trailing.isMoving());
+    flow.heardOfReadersAbroad(trailing.hasReaders());
   }
 
   private void announceListMemory() {
@@ -284,7 +285,9 @@ final class Leader {
     // The other side must also hear that the lag has ended.
     if (flow.trailing() > 0 || wasTrailing) {
       wasTrailing = flow.trailing() > 0;
-      tellRemote(PeerApi.TRAILING, new PeerApi.Trailing(flow.trailing(), flow.isMoving()));
+      tellRemote(
+          PeerApi.TRAILING,
+          new PeerApi.Trailing(flow.trailing(), flow.isMoving(), flow.hasReaders()));
     }
     if (!decision.isEmpty() || !forNextRecord.isEmpty()) {
       forThisRecord.addAll(forNextRecord);

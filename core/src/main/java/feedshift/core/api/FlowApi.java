@@ -121,8 +121,11 @@ public final class FlowApi {
    * @param windowMillis how much of the stores' time its unapplied bulk writes may take. It is 0
    *     from a release before 0.9.0
    * @param share the part of the stores' time that they may take, which is below 1 in a partition
+   * @param hasReaders whether anyone reads, in either data center. It is false from a release
+   *     before 0.9.2
    */
-  public record BulkPace(long[] nanosPerUnit, long lagMillis, long windowMillis, double share) {
+  public record BulkPace(
+      long[] nanosPerUnit, long lagMillis, long windowMillis, double share, boolean hasReaders) {
     private static final double SHARE_OF_A_FULL_WINDOW = 0.02;
 
     public static BulkPace of(long lagMillis, long windowMillis, double share) {
@@ -131,7 +134,11 @@ public final class FlowApi {
           Arrays.stream(Load.values())
               .mapToLong(load -> (long) (load.assumedNanos / speed))
               .toArray();
-      return new BulkPace(nanosPerUnit, lagMillis, windowMillis, share);
+      return new BulkPace(nanosPerUnit, lagMillis, windowMillis, share, false);
+    }
+
+    public BulkPace withReaders(boolean hasReaders) {
+      return new BulkPace(nanosPerUnit, lagMillis, windowMillis, share, hasReaders);
     }
   }
 

@@ -80,6 +80,7 @@ public final class WriteThrottle {
   private final long mirrorBytesPerMilli;
   private final Lane live;
   private final Lane bulk;
+  private final BackOff backOff;
   private final ArrayDeque<Runnable> awaitingPace = new ArrayDeque<>();
 
   /** That of the latest bulk write. It turns the mirror's speed into weight. */
@@ -116,6 +117,7 @@ public final class WriteThrottle {
             new Window(leastBulk, transit, slack),
             () -> bulkBytesInFlight < MOST_BYTES_IN_FLIGHT,
             now());
+    backOff = new BackOff(peakRate);
     bulkBusyAt = now() - BULK_IDLE;
   }
 
@@ -166,6 +168,7 @@ public final class WriteThrottle {
       poll(true);
     } else {
       bulk.window.forgetSpeed();
+      backOff.end();
       storesSpeed = Double.POSITIVE_INFINITY;
     }
   }
@@ -229,7 +232,7 @@ public final class WriteThrottle {
     } else {
       storesSpeed = bulk.window.fullSpeed();
     }
-    bulk.tick(now(), rate);
+    bulk.tick(now(), Math.min(rate, backOff.rate(pace, bulk.window.fullSpeed(), now())));
     while (!awaitingPace.isEmpty()) {
       awaitingPace.remove().run();
     }

@@ -16,8 +16,12 @@ The damaged replica was elected, so the others had to copy from it. The restarte
 
 A replica that is refused asks for whatever the peer has there, and proves by itself that it is the same. Records are the same bytes on every replica, so either the checksum of a header or the rest of it does that. With no header left, the records on both sides must leave no room for another term.
 
-`raft.mend` gained a last field. If several last records are destroyed whole, and more than one term has passed since, nothing proves a peer's copies, and they are not taken.
+`raft.mend` gained a last field.
+
+That left records which were destroyed whole beside a change of term. Since 0.9.2 the replica then asks the third member for its status, in a new call. The two peers are a majority, so the later of their logs has every committed entry.
+Its records must also fill the gap exactly, and the third must have a disk. That catches most cases in which a second disk of the group has gone back too, but not an old entry of the very same size.
 
 ## Test
 
 `DiskFaultsTest.aRestartedLeaderMendsALastEntryThatItDoesNotKnowAsCommitted` and `faults/damaged_last_entry_is_never_repaired.py`.
+`DiskFaultsTest.lastRecordsOfSeveralTermsThatAreDestroyedWholeAreMended` has the change of term.

@@ -18,7 +18,7 @@ It can be the very same as a newest disk that had fallen behind. If the two are 
 
 During a stop, every log replica asks how far the other side's mirror reaches, and its status says if its whole log is shorter. A restarted replica does not join such a member, unless its own log is at least as late. A majority would be of no use there, since the stop would not end. The status gained a last field.
 
-This needs the link, and a member that has run on since the stop. Without those, the race and its way out remain.
+In 0.9.1 this needed the link, and a member that had run on since the stop. Since 0.9.2, control's state says in a new last field how many events each partition needs, and a member's mark says at which entry its log was short.
 
 Two other ways were considered, and not built.
 
@@ -28,3 +28,4 @@ Two other ways were considered, and not built.
 ## Test
 
 `PutBackTest.aLateOldDiskLetsNoLaggingNewestOneIn` and `faults/late_old_disk_lets_a_lagging_newest_one_in.py`.
+`LateOldDiskTest` has the cut link and the restarted member.

@@ -24,8 +24,15 @@ The two nodes see just what they would see after an ordinary restart beside a de
 
 A reboot, a new container, and the first start after an upgrade from 0.9.0 now need both peers. The systemd unit lost `RemoveIPC`, and has not been run under systemd since. A cluster that is stopped for good leaves a few small files in `/dev/shm` until the next reboot.
 
-Two replaced machines of one group that run on, and reach only each other, are still a majority of the old group. They cannot tell that from a cut, as when a whole data center is replaced.
+## Two replaced machines
+
+Two replaced machines of one group are a majority of the old group. That takes replacing both at once: after one replacement, both peers have recorded it before the new machine joins.
+
+In 0.9.1 they learned of it only from control, so they ran on although they reached nodes that knew. Since 0.9.2, a node that may be cut off from control greets all other nodes in turn, which costs two small calls a second.
+
+No fix is possible while they and their gateway reach no node that knows. They then see just what they would see with a dead third member in a partition, where they must take writes. Their disks keep those writes, and their refusal to start names the runbook's step that saves them.
 
 ## Test
 
 `CleanStopTest.aStartThatTheGiverMissesSpendsTheReceipt`, `faults/replaced_machine_forms_a_second_majority.py` and `faults/replaced_machine_honours_an_old_receipt.py`.
+`LeftBehindTest.twoReplacedMachinesStopWithoutControlAndGiveTheirWritesBack` has the two machines.

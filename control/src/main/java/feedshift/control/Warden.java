@@ -25,12 +25,14 @@ import feedshift.core.api.Eras;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.watch.AbandonmentNotices;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +67,7 @@ final class Warden {
   private final int[] others;
   private final int[] replicas;
   private final PeerEraWatch peerEras;
+  private final AbandonmentNotices notices;
   private final long startedAt;
   private long leadsSince;
   private long complainAt;
@@ -116,6 +119,7 @@ final class Warden {
     others = ControlRole.replicas(layout, dc.other());
     replicas = ControlRole.replicas(layout, dc);
     peerEras = new PeerEraWatch(layout, dc, ledger);
+    notices = new AbandonmentNotices(host, loop, layout);
     complainAt = now() + QUIET_MILLIS;
     startedAt = now();
     peerServedAt = now();
@@ -346,7 +350,19 @@ final class Warden {
         ledger.peerRecords(),
         peerEras.ageMillis(now()),
         peerEras.servedIn(),
-        DcState.isAbandoned(origin.peer()) && phase(origin) == Phase.SERVING && !showsMirrored);
+        DcState.isAbandoned(origin.peer()) && phase(origin) == Phase.SERVING && !showsMirrored,
+        neededEvents(origin.halt()));
+  }
+
+  private List<Long> neededEvents(@Nullable Halt halt) {
+    if (halt == null) {
+      return List.of();
+    }
+    long[] needed = HomeCut.of(ledger.newest().positions(), layout, dc).positions();
+    if (halt.partition() >= 0 && halt.position() != Loss.FOR_GOOD) {
+      needed[halt.partition()] = Math.max(needed[halt.partition()], halt.position());
+    }
+    return Arrays.stream(needed).boxed().toList();
   }
 
   boolean otherSideReadsEras() {
@@ -458,6 +474,9 @@ final class Warden {
   private void poll() {
     if (leads && !isChecked) {
       askOwnReplicas();
+    }
+    if (showsMirrored && mayMakeCuts()) {
+      notices.sendNext(state());
     }
     int replica = others[turn++ % others.length];
     long askedAt = now();

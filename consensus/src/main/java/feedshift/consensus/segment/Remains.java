@@ -30,6 +30,21 @@ public final class Remains {
   }
 
   /**
+   * Whether the entries fill the gap exactly, with terms between those on both sides. That proves
+   * nothing by itself, but tells most entries of an old disk from the right ones.
+   */
+  public static boolean fit(SegmentLog log, Damage damage, List<Entry> offered) {
+    Entry last = offered.getLast();
+    long end = damage.offset() + offered.stream().mapToLong(Entry::size).sum();
+    RecordCursor next = new RecordCursor(damage.segment(), end);
+    boolean endsRight =
+        next.holds(last.index() + 1)
+            ? last.term() <= next.term()
+            : end == damage.segment().size() && last.term() <= log.last().term();
+    return endsRight && offered.getFirst().term() >= log.termAt(damage.index() - 1);
+  }
+
+  /**
    * With no header left, the records on both sides may show that no term began in between. It would
    * have begun with an empty record, and its number would lie between theirs.
    */

@@ -80,6 +80,32 @@ class DiskFaultsTest {
     group.assertAllAgree();
   }
 
+  /** The destroyed records are of two terms, so those on both sides of them prove nothing. */
+  @Test
+  void lastRecordsOfSeveralTermsThatAreDestroyedWholeAreMended() {
+    int lagging = (group.leader().node + 2) % 3;
+    world.partition(new int[] {lagging}, TestGroup.MEMBERS);
+    group.write(9000, 0);
+    int first = group.leader().node;
+    String newest = group.segments(first).getLast();
+    int start = (int) world.disk(first).size(newest);
+    group.write(2, 100);
+    group.stop(first);
+    group.start(first);
+    world.runFor(Duration.ofSeconds(5));
+    int leader = group.leader().node;
+    int damaged = 3 - leader - lagging;
+    world.disk(damaged).damage(newest, start, (int) world.disk(damaged).size(newest) - start);
+    world.kill(leader);
+    world.heal();
+    world.runFor(Duration.ofSeconds(3));
+
+    group.start(leader);
+
+    group.write(1, 1000);
+    group.assertAllAgree();
+  }
+
   @Test
   void damageThatNobodyReadsIsFoundAndRepaired() {
     group.write(300, 1000);

@@ -10,6 +10,7 @@ import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,6 +75,16 @@ public final class DcWatch {
     startedAlone = layout.config().needsRestartForJoin(layout.node(host.node()));
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
     peerWatch = new PeerWatch(host, loop, layout);
+  }
+
+  /** Takes the node's {@link AbandonmentNotices}. Only its gateway calls this. */
+  public void heedNotices() {
+    host.serve(
+        AbandonmentNotices.PASSED_ON,
+        (_, survivor) -> {
+          loop.execute(() -> peerWatch.heardNotice(survivor));
+          return CompletableFuture.completedFuture(Method.NONE);
+        });
   }
 
   /** How often a node of a serving data center asks. A large cluster spares control's leader. */

@@ -12,6 +12,7 @@ import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,11 @@ final class PeerWatch {
   private final Layout layout;
   private final Dc dc;
   private final LeaderFinder theirControl;
+  private final AbandonmentNotices notices;
   private @Nullable DcState own;
   private long inTouchAt;
+  private boolean callsAbroad;
+  private boolean isNotifying;
   private volatile @Nullable String whyStopped;
 
   PeerWatch(Host host, Loop loop, Layout layout) {
@@ -39,6 +43,7 @@ final class PeerWatch {
     this.layout = layout;
     dc = layout.node(host.node()).dc();
     theirControl = new LeaderFinder(layout.nodes(dc.other(), Role.CONTROL));
+    notices = new AbandonmentNotices(host, loop, layout);
   }
 
   /** Store nodes answer only through gateways, and need not reach the other side. */
@@ -46,6 +51,7 @@ final class PeerWatch {
     ClusterConfig.Node node = layout.node(host.node());
     if (layout.nodes(dc.other(), Role.CONTROL).length > 0
         && (node.roles().contains(Role.LOG) || node.roles().contains(Role.GATEWAY))) {
+      callsAbroad = true;
       poll();
     }
   }
@@ -69,6 +75,10 @@ final class PeerWatch {
       whyStopped = null;
     }
     own = state;
+    if (callsAbroad && !isNotifying && DcState.isAbandoned(state.peerLineage())) {
+      isNotifying = true;
+      loop.every(DcWatch.period(layout), () -> notices.sendNext(Objects.requireNonNull(own)));
+    }
   }
 
   private static long eraOf(DcState state) {
@@ -77,9 +87,7 @@ final class PeerWatch {
 
   private void poll() {
     DcState asking = own;
-    if (asking == null
-        || !asking.isServing()
-        || host.nanoTime() - inTouchAt < OUT_OF_TOUCH.toNanos()) {
+    if (asking == null || !servesOutOfTouch(asking)) {
       loop.schedule(DcWatch.period(layout), this::poll);
       return;
     }
@@ -97,6 +105,19 @@ final class PeerWatch {
           theirControl.refusedBy(node, refusal);
           loop.schedule(DcWatch.period(layout), this::poll);
         });
+  }
+
+  private boolean servesOutOfTouch(DcState state) {
+    return state.isServing() && host.nanoTime() - inTouchAt >= OUT_OF_TOUCH.toNanos();
+  }
+
+  /** A notice cannot show that its side still answers, so it decides no tie. */
+  void heardNotice(DcState theirs) {
+    if (own != null
+        && servesOutOfTouch(own)
+        && !precedenceOf(own).isTiedWith(precedenceOf(theirs))) {
+      judge(own, theirs);
+    }
   }
 
   private void judge(DcState asking, DcState theirs) {

@@ -122,7 +122,7 @@ public final class Provenance {
     return state != null && state.phase() == DcState.Phase.STOPPED;
   }
 
-  /** Whether it has stopped, and this log lacks what the other side has. Call on the loop. */
+  /** Whether it has stopped, and this log lacks what others have seen. Call on the loop. */
   public boolean isShort() {
     return isShort;
   }
@@ -183,7 +183,7 @@ public final class Provenance {
     if (isCleared && !isStopped) {
       mirrorCheck.forget();
     }
-    isShort = isStopped && mirrorCheck.isShort();
+    isShort = isStopped && (mirrorCheck.isShort() || lacksNeededEvents(state, end));
     stopMark.follow(state, mayReport(), partition.homePosition(end.place()));
     DcApi.Loss loss = witnesses.lossAt(end);
     if (loss != null || (leads && !state.isServing())) {
@@ -200,6 +200,11 @@ public final class Provenance {
     } else if (leads && !isProving && witnesses.objectionTo(end) != null) {
       proveLoss(witnesses.furthest(), peerLineage);
     }
+  }
+
+  private boolean lacksNeededEvents(DcState state, LogPoint end) {
+    return partition.number() < state.neededEvents().size()
+        && partition.homePosition(end.place()) < state.neededEvents().get(partition.number());
   }
 
   private @Nullable DcState provenState() {

@@ -39,8 +39,7 @@ class LostListNodeTest {
           Cluster cluster = trial.cluster;
           App app = new App(cluster);
           app.save(EAST, App.each(CROWD, 500, author -> app.checkin(author, 1, author)));
-          // Builds that have begun cannot give way, so two row nodes are kept from beginning
-          // theirs.
+          // Two row nodes are held back, or they might end all their builds before the loss.
           int[] late = Arrays.copyOf(cluster.nodes(EAST, Role.ROW), 2);
           trial.world.setLoss((from, _, method) ->
               (from == late[0] || from == late[1]) && method.matches("changes|relay"));

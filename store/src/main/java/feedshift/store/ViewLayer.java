@@ -1,5 +1,6 @@
 package feedshift.store;
 
+import feedshift.store.space.SpareRoom;
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.core.api.Cut;
@@ -27,6 +28,7 @@ final class ViewLayer {
 
   final Layer layer;
   final ListForecast forecast;
+ final SpareRoom spareRoom;
 
   private final HeldView held;
   private final Sharding sharding;
@@ -55,6 +57,7 @@ final class ViewLayer {
     StoreNode own = node.forView(held);
     layer = new Layer(own, main.forView(own), this::planOf, shared);
     layer.copies.belongTo(main.lineage(), self);
+ spareRoom = new SpareRoom(own, layer.copies);
     forecast = new ListForecast(node, state.view());
     if (node.role() == Role.LIST) {
       forecast.keepSaving();

@@ -31,7 +31,8 @@ final class SavedFetches {
   private static final Logger LOG = LoggerFactory.getLogger(SavedFetches.class);
   private static final String PREFIX = "fetch-";
 
-  private final Host host;
+  private final StoreNode node;
+private final Host host;
   private final Layout layout;
   private final Copies copies;
   private final Throttle throttle;
@@ -42,7 +43,7 @@ final class SavedFetches {
   private long nextNumber;
 
   SavedFetches(StoreNode node, Copies copies, Throttle throttle, Predicate<Copy> serves) {
-    this.throttle = throttle;
+    this.node = node; this.throttle = throttle;
     host = node.host();
     layout = node.layout();
     this.copies = copies;
@@ -93,7 +94,8 @@ final class SavedFetches {
     if (users.isEmpty() || users.stream().anyMatch(serves)) {
       return false;
     }
-    BitSet standby = new BitSet();
+    if (node.isBuildingView() && users.getFirst().isHeldBack(host.nanoTime())) { return true; }
+BitSet standby = new BitSet();
     standby.set(users.getFirst().shard);
     reserve.setStandby(standby);
     return reserve.reclaims(users.getFirst().shard)

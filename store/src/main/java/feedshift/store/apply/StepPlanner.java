@@ -1,5 +1,6 @@
 package feedshift.store.apply;
 
+import feedshift.store.space.SpareRoom;
 import feedshift.core.api.Cut;
 import feedshift.core.config.Role;
 import feedshift.runtime.Host;
@@ -64,7 +65,8 @@ final class StepPlanner {
         CacheBudget.spool(host, manner.isReplay())
             + CacheBudget.extraSpool(host, node.role(), manner.isReplay());
     // A replay takes all the disk that a log can spare, so that it writes each row once.
-    long most = manner.isReplay() ? Math.max(memory, reserve.freeBytes() / 5 * 3) : memory;
+    long free = reserve.freeBytes() - (node.isBuildingView() ? SpareRoom.KEPT_DISK_BYTES : 0);
+ long most = manner.isReplay() ? Math.max(memory, free / 5 * 3) : memory;
     Workspace space =
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
     Step step = new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));

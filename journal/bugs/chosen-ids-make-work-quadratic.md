@@ -22,16 +22,24 @@ Cost: a read of the row store or the hot set computes two hashes, since stored a
 
 A first try changed the cache of earlier posts to a linked map with a custom hash, which the library's core lacks. That cache is keyed by the hash instead.
 
+Release 0.9.2 gave two stored keys a secret as well. Both belong to one replica, which keeps the secret beside them, so no nodes have to agree on it.
+
+- The post directory hashes the ids of new posts with it. An earlier post keeps its cell, also for a later delete or twin, so no cell grows further and nothing is rebuilt.
+- New files of old identities have secret keys. Before, actors who agreed on their ids and a time shared one key. That made a retirement quadratic, and gave 409 to a new identity.
+
+The directory and the catalog of old identities are now at version 2, and a folder's label is at 6.
+
 ## What is left
 
-These are known from reading, and need new stored keys:
-
-- Colliding posts or likes still share one cell, which each merge reads whole. Millions of them could fill a heap.
-- Many actors who agree on their ids and a time can share a key among the old identities.
-- A refresh's marks have a public hash of 32 bits, so an author can give a post the mark of another with the same time.
-- Content is compared by XXH3 with no secret.
+- **One user's chosen likes still share a cell of the view `likes`.** It takes about 18 bytes for each, and every step that touches it reads it whole, so tens of millions could fill a heap. They can also crowd the row of another post's likers, whose list then reads slowly or is refused.
+  Log nodes compute that key, gateways name it in reads, and digests compare it between nodes, so one node cannot change it alone. Letting a store spill a full cell under a secret key was worked through, and given up:
+  which likes spill depends on their order, so digests would differ, and a gateway's read names no author. It needs a second set of tables, which is built from the log like a new view.
+- **A refresh's marks have a public hash of 32 bits.** An author can give a post the mark of another with the same time, and a reader who is shown the first then misses the second. A secret would change what the marks in a `top` mean.
+  Older gateways would then refuse it or repeat entries, so it has to wait for a record that all gateways of both sides know it.
+- **Content is compared by XXH3 with no secret.** Only events of one identity are compared, so no work grows, and an actor can at most have their own second content taken for a repeat. Erased events and exports keep only this hash, so it cannot be replaced for them.
 
 ## Test
 
-`ChosenIdsTest`, whose two large cases run out of time on 18468e4a. The tables in memory have no test of their own.
+`ChosenIdsTest`, whose two large cases run out of time on 18468e4a. Its `chosenPostsGetCellsOfTheirOwnAndEarlierOnesKeepTheirs` fails without the secret, and so does `OldIdentitiesTest.idsThatShareAPublicHashAndATimeStayApart`. `SecretHashTest` covers the hash of the tables in memory.
+`ChosenIdsTest.chosenLikesGetCellsOfTheirOwn` and `ChosenMarksTest` show what is left, and are expected to fail.
 `faults/one_follow_of_an_author_with_colliding_posts_stops_a_side.py` and `faults/one_users_colliding_likes_stall_all_stores.py` pass.

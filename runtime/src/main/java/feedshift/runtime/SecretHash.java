@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 /**
  * The hash for every table in memory whose keys users choose. With a hash that they can compute,
  * they could put all keys into one slot, and make the table's work quadratic. It differs between
- * processes, so it is never stored or sent.
+ * processes, so no such hash is stored or sent.
  */
 public final class SecretHash {
   /** The program sets this property as it starts. A simulation does not, so that it repeats. */
@@ -38,6 +38,11 @@ public final class SecretHash {
 
   public static long of(long first, long second) {
     return Bytes.mix(of(first) + second);
+  }
+
+  /** A secret for the keys of a file, which stores it beside them. It is never 0. */
+  public static long forStoredKeys() {
+    return of(-1) | 1;
   }
 
   public static LongSet newSet() {

@@ -4,18 +4,13 @@ import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.ClusterConfig;
-import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
-import feedshift.core.sizing.ListBudget;
+import feedshift.core.config.View;
 import feedshift.simhost.SimWorld;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
-import java.util.Arrays;
-import feedshift.core.config.View;
 
 /** A view that is being built takes only spare room, and one that serves is sure of its room. */
 class ViewRoomTest {
@@ -35,7 +30,10 @@ class ViewRoomTest {
     ClusterConfig config = shape.config();
     return config.withNodes(
         config.nodes().stream()
-            .map(node -> node.dc() == EAST && node.roles().contains(Role.LIST) ? node.withHeapMb(NODE_MB) : node)
+            .map(node ->
+                node.dc() == EAST && node.roles().contains(Role.LIST)
+                    ? node.withHeapMb(NODE_MB)
+                    : node)
             .toList());
   }
 
@@ -48,7 +46,7 @@ class ViewRoomTest {
     while (listStore().path("kept_fullness").asDouble() < 0.9) {
       review(20);
       world.runFor(Duration.ofMillis(200));
-       assertThat(listStore().path("given_up")).isEmpty();
+      assertThat(listStore().path("given_up")).isEmpty();
     }
     operator.reach("rollback", "idle");
   }
@@ -65,10 +63,10 @@ class ViewRoomTest {
     world.runFor(Duration.ofSeconds(1));
     assertThat(world.disk(rows[0]).freeBytes()).isGreaterThan(400_000);
 
-cluster.start(rows[2]);
-views.await(EAST, View.LIKES, view -> view.toString().contains("disk is short"));
-leaveFree(1L << 40);
-views.await(EAST, View.LIKES, Views::serves);
+    cluster.start(rows[2]);
+    views.await(EAST, View.LIKES, view -> view.toString().contains("disk is short"));
+    leaveFree(1L << 40);
+    views.await(EAST, View.LIKES, Views::serves);
   }
 
   @Test
@@ -86,8 +84,7 @@ views.await(EAST, View.LIKES, Views::serves);
     world.runFor(Duration.ofSeconds(3));
     assertThat(listStore().path("fullness").asDouble()).isLessThan(0.95);
 
-    
-int list = cluster.nodes(EAST, Role.LIST)[0];
+    int list = cluster.nodes(EAST, Role.LIST)[0];
     cluster.kill(list);
     world.disk(list).wipe();
     // The view's replay is the slower one.
@@ -96,8 +93,8 @@ int list = cluster.nodes(EAST, Role.LIST)[0];
     world.runFor(Duration.ofSeconds(3));
     world.setLoss((_, _, _) -> false);
     world.runFor(Duration.ofSeconds(20));
-    
-assertThat(cluster.isReady(list)).isTrue();
+
+    assertThat(cluster.isReady(list)).isTrue();
     assertThat(app.once(EAST, App.write(List.of(app.photo(8, 1)))).status()).isEqualTo(200);
   }
 
@@ -109,7 +106,9 @@ assertThat(cluster.isReady(list)).isTrue();
 
   private void like(int count) {
     for (long end = nextId + count; nextId < end; nextId += 5000) {
-      app.save(EAST, App.each(nextId, 5000, id -> app.like(FIRST_FAN + id % 400, id, 100 + id / 400, 1)));
+      app.save(
+          EAST,
+          App.each(nextId, 5000, id -> app.like(FIRST_FAN + id % 400, id, 100 + id / 400, 1)));
     }
   }
 

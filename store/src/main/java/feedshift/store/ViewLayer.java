@@ -1,6 +1,5 @@
 package feedshift.store;
 
-import feedshift.store.space.SpareRoom;
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.core.api.Cut;
@@ -14,6 +13,7 @@ import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.HeldView;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.space.ListForecast;
+import feedshift.store.space.SpareRoom;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
@@ -28,7 +28,7 @@ final class ViewLayer {
 
   final Layer layer;
   final ListForecast forecast;
- final SpareRoom spareRoom;
+  final SpareRoom spareRoom;
 
   private final HeldView held;
   private final Sharding sharding;
@@ -57,7 +57,7 @@ final class ViewLayer {
     StoreNode own = node.forView(held);
     layer = new Layer(own, main.forView(own), this::planOf, shared);
     layer.copies.belongTo(main.lineage(), self);
- spareRoom = new SpareRoom(own, layer.copies);
+    spareRoom = new SpareRoom(own, layer.copies);
     forecast = new ListForecast(node, state.view());
     if (node.role() == Role.LIST) {
       forecast.keepSaving();

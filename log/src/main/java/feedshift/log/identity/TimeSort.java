@@ -19,19 +19,27 @@ final class TimeSort implements CellSink, AutoCloseable {
   private static final int MOST_PAUSES = 60_000;
 
   private final RowStore runs;
+  private final long secret;
   private final Pacer pacer;
   private final int chunkSize;
   private IdentityTable chunk = new IdentityTable(0);
 
-  TimeSort(Host host, Disk scratch, long memory, Pacer pacer, Consumer<DamagedData> onDamage) {
+  TimeSort(
+      Host host,
+      Disk scratch,
+      long memory,
+      long secret,
+      Pacer pacer,
+      Consumer<DamagedData> onDamage) {
+    this.secret = secret;
     this.pacer = pacer;
     chunkSize = Integer.highestOneBit(Math.clamp(memory / SIGHTING_BYTES, 16, 1 << 20));
     runs = Tables.open(host, scratch, 0, onDamage);
   }
 
-  /** Tells apart the identities of one millisecond. */
-  static long keyOf(long actor, long id) {
-    return Bytes.mix(actor, id) >>> 1;
+  /** Tells apart the identities of one millisecond. The secret keeps users from choosing a key. */
+  static long keyOf(long actor, long id, long secret) {
+    return Bytes.mix(actor ^ secret, id) >>> 1;
   }
 
   @Override
@@ -41,7 +49,7 @@ final class TimeSort implements CellSink, AutoCloseable {
       long where = in.getSignedVarLong();
       long stamp = in.getVarLong();
       // The time is now the row, so only the stamp's lowest bit is kept.
-      chunk.add(Sightings.timeOf(stamp), keyOf(actor, id), hash, where, stamp & 1);
+      chunk.add(Sightings.timeOf(stamp), keyOf(actor, id, secret), hash, where, stamp & 1);
       if (chunk.size() == chunkSize) {
         endChunk();
       }

@@ -23,6 +23,7 @@ import feedshift.core.event.Event;
 import feedshift.core.event.EventType;
 import feedshift.log.TestCluster;
 import feedshift.log.partition.Places;
+import feedshift.runtime.Bytes;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +104,20 @@ class OldIdentitiesTest {
     assertEquals(1, cluster.counter(leader, "index_rebuilds"));
     cluster.awaitReady();
     assertAllAreDuplicates(EAST);
+  }
+
+  @Test
+  void idsThatShareAPublicHashAndATimeStayApart() {
+    List<Event> chosen =
+        LongStream.range(1000, 1100)
+            .filter(actor -> -Bytes.mix(actor) >= 0)
+            .mapToObj(actor ->
+                new Event(actor, -Bytes.mix(actor), START, EventType.LIKE, 5, 1, 0, null, null))
+            .toList();
+    assertEquals(SAVED, outcome(EAST, chosen.getFirst()));
+    send(EAST, 4000);
+    assertEquals(DUPLICATE, outcome(EAST, chosen.getFirst()));
+    assertEquals(SAVED, outcome(EAST, chosen.getLast()));
   }
 
   @Test

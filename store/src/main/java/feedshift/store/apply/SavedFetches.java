@@ -32,7 +32,7 @@ final class SavedFetches {
   private static final String PREFIX = "fetch-";
 
   private final StoreNode node;
-private final Host host;
+  private final Host host;
   private final Layout layout;
   private final Copies copies;
   private final Throttle throttle;
@@ -43,7 +43,8 @@ private final Host host;
   private long nextNumber;
 
   SavedFetches(StoreNode node, Copies copies, Throttle throttle, Predicate<Copy> serves) {
-    this.node = node; this.throttle = throttle;
+    this.node = node;
+    this.throttle = throttle;
     host = node.host();
     layout = node.layout();
     this.copies = copies;
@@ -94,8 +95,10 @@ private final Host host;
     if (users.isEmpty() || users.stream().anyMatch(serves)) {
       return false;
     }
-    if (node.isBuildingView() && users.getFirst().isHeldBack(host.nanoTime())) { return true; }
-BitSet standby = new BitSet();
+    if (node.isBuildingView() && users.getFirst().isHeldBack(host.nanoTime())) {
+      return true;
+    }
+    BitSet standby = new BitSet();
     standby.set(users.getFirst().shard);
     reserve.setStandby(standby);
     return reserve.reclaims(users.getFirst().shard)

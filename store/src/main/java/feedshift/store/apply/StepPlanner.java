@@ -1,6 +1,5 @@
 package feedshift.store.apply;
 
-import feedshift.store.space.SpareRoom;
 import feedshift.core.api.Cut;
 import feedshift.core.config.Role;
 import feedshift.runtime.Host;
@@ -16,6 +15,7 @@ import feedshift.store.fetch.Relays;
 import feedshift.store.pace.Throttle;
 import feedshift.store.pace.Waves;
 import feedshift.store.space.Room;
+import feedshift.store.space.SpareRoom;
 import feedshift.views.feeds.FanOutLimits;
 import feedshift.views.sort.Scratch;
 import feedshift.views.sort.Workspace;
@@ -66,7 +66,7 @@ final class StepPlanner {
             + CacheBudget.extraSpool(host, node.role(), manner.isReplay());
     // A replay takes all the disk that a log can spare, so that it writes each row once.
     long free = reserve.freeBytes() - (node.isBuildingView() ? SpareRoom.KEPT_DISK_BYTES : 0);
- long most = manner.isReplay() ? Math.max(memory, free / 5 * 3) : memory;
+    long most = manner.isReplay() ? Math.max(memory, free / 5 * 3) : memory;
     Workspace space =
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
     Step step = new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));

@@ -34,6 +34,7 @@ import feedshift.views.digest.Digest;
 import feedshift.views.directory.DirectoryTables;
 import feedshift.views.directory.DirectoryUpdate;
 import feedshift.views.directory.PostDirectory;
+import feedshift.views.directory.Spread;
 import feedshift.views.feeds.FanOutLimits;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.PostTable;
@@ -142,7 +143,7 @@ public final class StepRehearsal {
     for (int i = 0; i < events.size(); i++) {
       update.add(events.get(i), Dc.EAST, from.east() + i);
     }
-    directory.append(update.build(directory), new byte[0]);
+    directory.append(update.build(directory, Spread.drawn(new Place(0, 0))), new byte[0]);
     try (Snapshot posts = newest(directory)) {
       ChangeWriter writer = new ChangeWriter(SHARDING, new PostDirectory(posts), from, to);
       for (int i = 0; i < events.size(); i++) {

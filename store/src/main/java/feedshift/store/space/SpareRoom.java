@@ -1,27 +1,13 @@
 package feedshift.store.space;
 
-import feedshift.core.api.Cut;
 import feedshift.core.config.Role;
-import feedshift.core.config.Sharding;
-import feedshift.core.sizing.ListBudget;
-import feedshift.liststore.ListStore;
-import feedshift.runtime.Host;
-import feedshift.runtime.Pacer;
 import feedshift.store.copies.Copies;
 import feedshift.store.copies.Copy;
-import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.ListStorage;
+import feedshift.store.copies.LogReserve;
 import feedshift.store.copies.StoreNode;
-import feedshift.store.copies.Version;
-import feedshift.views.feeds.FanOutLimits;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.ToLongFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import feedshift.store.copies.LogReserve;
 import java.util.stream.Stream;
 
 /**
@@ -76,7 +62,8 @@ public final class SpareRoom {
             .anyMatch(copy -> copy.isHeldBack(now) || copy.waitsForDisk(now));
     return isSomeCopyWaiting
         || (node.role() == Role.LIST
-            ? ListRoom.liveBytes(copies.ofNode()) > ListStorage.budget(node.host(), node.layout()).roomBytes()
+            ? ListRoom.liveBytes(copies.ofNode())
+                > ListStorage.budget(node.host(), node.layout()).roomBytes()
             : reserve.freeBytes() < KEPT_DISK_BYTES);
   }
 }

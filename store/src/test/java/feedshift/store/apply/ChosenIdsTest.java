@@ -3,19 +3,28 @@ package feedshift.store.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.Dc;
 import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
 import feedshift.core.event.Counters.Subject;
 import feedshift.core.event.Event;
 import feedshift.core.event.EventType;
+import feedshift.core.event.EventView;
 import feedshift.engine.Snapshot;
+import feedshift.engine.Store;
 import feedshift.engine.Table;
+import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
 import feedshift.views.Tables;
 import feedshift.views.digest.Digest;
 import feedshift.views.digest.ScanMeter;
+import feedshift.views.directory.DirectoryTables;
+import feedshift.views.directory.DirectoryUpdate;
+import feedshift.views.directory.PostDirectory;
+import feedshift.views.directory.Spread;
 import feedshift.views.feeds.FanOutLimits;
 import feedshift.views.optional.Derivation;
 import feedshift.views.optional.Switches;
@@ -23,8 +32,10 @@ import feedshift.views.sort.Workspace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -57,6 +68,45 @@ class ChosenIdsTest {
   }
 
   @Test
+  void chosenPostsGetCellsOfTheirOwnAndEarlierOnesKeepTheirs() {
+    List<Event> posts =
+        LongStream.range(0, 4000)
+            .map(ChosenIdsTest::unmix)
+            .filter(id -> id >= 0)
+            .mapToObj(id -> event(USER, id, EventType.CHECKIN, 7, 0))
+            .toList();
+    Store store = ViewsRig.rowStore(new SimWorld(1).host(0), "posts", DirectoryTables.ALL, 1 << 30);
+    file(store, new Spread(0, new Place(0, 0)), Dc.EAST, 0, posts.subList(0, 2));
+    Spread spread = Spread.drawn(new Place(2, 0));
+    file(store, spread, Dc.EAST, 2, posts.subList(2, posts.size()));
+    Event delete = event(USER, 1, EventType.DELETE, USER, posts.getFirst().id());
+    file(store, spread, Dc.WEST, 0, List.of(delete, posts.get(1)));
+
+    try (Snapshot cells = Objects.requireNonNull(store.read(store.version()))) {
+      assertThat(longestCell(cells, DirectoryTables.ALL.get(1))).isLessThan(300);
+      assertThat(new PostDirectory(cells).newest(USER, new Place(posts.size(), 2), 10_000).posts())
+          .hasSize(posts.size() - 1);
+    }
+  }
+
+  private static void file(Store store, Spread spread, Dc stream, long first, List<Event> events) {
+    DirectoryUpdate update = new DirectoryUpdate();
+    for (int i = 0; i < events.size(); i++) {
+      ByteWriter bytes = new ByteWriter();
+      events.get(i).write(bytes);
+      update.add(new EventView().wrap(bytes.array(), 0, bytes.size()), stream, first + i);
+    }
+    store.append(update.build(store, spread), new byte[1]);
+  }
+
+  private static int longestCell(Snapshot cells, Table table) {
+    int[] longest = {0};
+    cells.scan(
+        table, (_, _, _, _, length) -> longest[0] = Math.max(longest[0], length), Pacer.NONE);
+    return longest[0];
+  }
+
+  @Test
   void likesThatShareACellAreAppliedInOnePass() {
     List<Event> likes = likesOfOneRow(1_000_000);
     ViewsRig rig = rig(ONE, Derivation.of(View.LIKES).tables(), likes);
@@ -70,6 +120,18 @@ class ChosenIdsTest {
         var cell = cells.get(states, Switches.rowOf(like.subject(), like.post()), USER);
         assertThat(Switches.stateIn(cell, like.subject()).id()).isEqualTo(like.id());
       }
+    }
+  }
+
+  /** This bug is open. See journal/bugs/chosen-ids-make-work-quadratic.md. */
+  @Test
+  void chosenLikesGetCellsOfTheirOwn() {
+    List<Table> tables = Derivation.of(View.LIKES).tables();
+    ViewsRig rig = rig(ONE, tables, likesOfOneRow(10_000));
+    rig.advance(View.LIKES, 0, rig.end, Workspace.IN_MEMORY);
+    try (Snapshot cells = rig.newest(0)) {
+      int longest = longestCell(cells, tables.getFirst());
+      Assumptions.assumeTrue(longest < 4096, "expected to fail: a cell has " + longest + " bytes");
     }
   }
 

@@ -30,7 +30,7 @@ public final class SimObjectStore {
   }
 
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
-  private final Map<String, Set<Integer>> writers = new TreeMap<>();
+  private final Map<String, Set<Integer>> readers = new TreeMap<>();
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
   private String location = "first";
@@ -53,10 +53,10 @@ public final class SimObjectStore {
     return most;
   }
 
-  /** The nodes that have uploaded each key since the last call. */
-  public Map<String, Set<Integer>> takeWriters() {
-    Map<String, Set<Integer>> taken = new TreeMap<>(writers);
-    writers.clear();
+  /** The nodes that have read each key since the last call. */
+  public Map<String, Set<Integer>> takeReaders() {
+    Map<String, Set<Integer>> taken = new TreeMap<>(readers);
+    readers.clear();
     return taken;
   }
 
@@ -94,7 +94,6 @@ public final class SimObjectStore {
       @Override
       public void put(String key, Source content, long size) {
         requireUp();
-        writers.computeIfAbsent(key, _ -> new TreeSet<>()).add(host.node());
         byte[] bytes = new byte[Math.toIntExact(size)];
         content.read(0, bytes, 0, bytes.length);
         if (state == State.GARBLES_WRITES) {
@@ -108,6 +107,7 @@ public final class SimObjectStore {
       @Override
       public void read(String key, long position, byte[] into, int offset, int length) {
         requireUp();
+        readers.computeIfAbsent(key, _ -> new TreeSet<>()).add(host.node());
         mostReadsInATask = Math.max(mostReadsInATask, ++readsInThisTask);
         byte[] bytes = objects.get(key);
         if (bytes == null || position + length > bytes.length || state == State.HIDES_OBJECTS) {

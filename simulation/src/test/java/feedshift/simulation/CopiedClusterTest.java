@@ -83,16 +83,18 @@ class CopiedClusterTest {
 
   /** Uploads to a folder share one draft for each key, so two at once would spoil each other. */
   @Test
-  void oneNodeAloneRewritesEachObjectOfADrainedNode() {
+  void oneNodeAloneSearchesEachObjectOfADrainedNode() {
     ErasureRun drained = ErasureRun.start(it -> ErasureRun.withSpares(ErasureRun.withArchive(it)));
     drained.postIntoTheArchive();
     drained.fillTheLog();
     drained.planSeats(3, 4, 5).finish();
     drained.delete(EAST);
-    drained.cluster().archive.takeWriters();
+    drained.cluster().archive.takeReaders();
     drained.purgeAndSearch(EAST);
     String folder = drained.cluster().name(drained.cluster().nodes(EAST, Role.LOG)[0]) + "/log-";
-    assertThat(drained.cluster().archive.takeWriters())
+    var readers = drained.cluster().archive.takeReaders();
+    readers.keySet().removeIf(key -> !key.contains("/raft/"));
+    assertThat(readers)
         .anySatisfy((key, _) -> assertThat(key).contains(folder))
         .allSatisfy((_, nodes) -> assertThat(nodes).hasSize(1));
   }

@@ -59,6 +59,8 @@ class ErasureDeadlinesTest {
   void nodesThatCopyTextsFromTheirPeersGetNoNewWeekForThem() {
     ErasureRun run = ErasureRun.start();
     run.post(EAST);
+    // The row files are then too large to be merged with the deletes by chance.
+    run.fillTheLog();
     run.operator().reach("start", "moved");
     // The row nodes write their files by themselves.
     run.seconds(35);

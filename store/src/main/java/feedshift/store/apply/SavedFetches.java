@@ -31,6 +31,7 @@ final class SavedFetches {
   private static final Logger LOG = LoggerFactory.getLogger(SavedFetches.class);
   private static final String PREFIX = "fetch-";
 
+  private final StoreNode node;
   private final Host host;
   private final Layout layout;
   private final Copies copies;
@@ -42,6 +43,7 @@ final class SavedFetches {
   private long nextNumber;
 
   SavedFetches(StoreNode node, Copies copies, Throttle throttle, Predicate<Copy> serves) {
+    this.node = node;
     this.throttle = throttle;
     host = node.host();
     layout = node.layout();
@@ -92,6 +94,9 @@ final class SavedFetches {
   private boolean isSpaceNeeded(List<Copy> users) {
     if (users.isEmpty() || users.stream().anyMatch(serves)) {
       return false;
+    }
+    if (node.isBuildingView() && users.getFirst().isHeldBack(host.nanoTime())) {
+      return true;
     }
     BitSet standby = new BitSet();
     standby.set(users.getFirst().shard);

@@ -29,7 +29,7 @@ An import beside readers is slower on saturated machines. `Trailing` and `BulkPa
 
 ## What was tried
 
-These are single runs of `import_that_turns_dear_delays_others`, on four cores of a machine with a load average of 170 to 280. The first three runs had a sampler beside them.
+These are single runs of `import_that_turns_dear_delays_others`, on four cores of a machine with a load average of 170 to 315. The first three runs had a sampler beside them.
 
 | version | the import, s | the latest post abroad, s | failed calls |
 | --- | --- | --- | --- |
@@ -37,6 +37,7 @@ These are single runs of `import_that_turns_dear_delays_others`, on four cores o
 | the threads and the turns | 122 | 8.4 | 1 |
 | and any read counts, on the importing side | 129 | 7.2 | 1 |
 | and readers abroad, and a back-off at 1.67 windows that doubles in 20 s | 165 | 3.1 | 0 |
+| the fix: at 1.4 windows, doubling in 30 s | 168 | 1.6 | 0 |
 
 The first two changes alone ended the regular standstills, but left the cores no rest at all, and control then lost its leader.
 My first guess was that the mirror admits too much into a cut, since it goes by counts. The traces showed that it had stopped admitting in time.

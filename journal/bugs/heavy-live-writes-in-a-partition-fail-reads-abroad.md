@@ -1,5 +1,7 @@
 # Heavy live writes in a partition fail the other side's reads (partly fixed)
 
+[A later entry](catch-up-after-a-flood-is-taken-for-too-slow.md) has the fix that ships.
+
 ## Found by
 
 The full-scale runs in [catching up](../catching-up.md), and then a script on one machine, by a model.

@@ -1,5 +1,7 @@
 # An import that turned to authors with many followers stalled both sides (partly fixed)
 
+The standstills that this entry leaves open were [explained and fixed later](cuts-wait-for-starved-flushes.md).
+
 ## Found by
 
 A limit that [the flow control](../flow-control.md) left, listed as K20. A model then wrote its script.

@@ -1,5 +1,7 @@
 # With the link up, a surge of live batches failed the other side's reads (partly fixed)
 
+The standstills that this entry leaves open were [explained and fixed later](cuts-wait-for-starved-flushes.md).
+
 ## Found by
 
 The control run of [a partition's script](heavy-live-writes-in-a-partition-fail-reads-abroad.md), by a model.

@@ -37,6 +37,11 @@ That took some 400 lines. It kept the order in the simulation, with and without 
 The steps turn the stall into an ordinary catch-up, in which reads get 503 once they may lack old events. They probably cost more in all, too, since one large step gives feeds references where small ones write every entry.
 The script does not count that 503, so it passed, but readers were worse off. A whole fix must also let the survivor answer with `Feedshift-Behind` until it has taken the steps, or send it no word that the refilled side serves before then.
 
+### Flow control cannot help
+
+[The other floods' cause](cuts-wait-for-starved-flushes.md) is not this one's. Any window admits at least one of the other side's cuts, and here that is the whole load.
+Applying it in hidden parts would not do either: each later cut of the survivor would hold some of those parts, and so could not be shown.
+
 ## Test
 
 `faults/refill_stalls_the_survivor.py` fails. It had begun to pass once [a surge in a partition was slowed](heavy-live-writes-in-a-partition-fail-reads-abroad.md), since the west then took only 116,000 posts. It now writes for 60 s and not 40, to 200 followers and not 50.

@@ -73,6 +73,7 @@ public final class WriteThrottle {
   private final Loop loop;
   private final StatusBoard status;
   private final FanOutSampler fanOut;
+  private final LiveWeights liveWeights;
   private final LeaderFinder control;
   private final long slack;
   private final long liveLimit;
@@ -100,6 +101,7 @@ public final class WriteThrottle {
     this.status = status;
     Dc dc = layout.node(host.node()).dc();
     fanOut = new FanOutSampler(loop, layout, status::routes, safeCut);
+    liveWeights = new LiveWeights(new FanOutSampler(loop, layout, status::routes, safeCut));
     control = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
     slack = layout.slackMillis();
     liveLimit = FlowApi.LIVE_WINDOW_MILLIS + 2 * slack;
@@ -180,7 +182,7 @@ public final class WriteThrottle {
   }
 
   private long sendLive(Caller caller, EventBatch batch, Request request) {
-    long weight = batch.assumedNanos();
+    long weight = liveWeights.weigh(batch);
     request.save(
         batch.parts(),
         saved -> {

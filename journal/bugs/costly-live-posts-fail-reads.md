@@ -1,0 +1,28 @@
+# A flood of costly live posts failed others' reads
+
+## Found by
+
+A reading of [the rule for standstills](store-that-stands-still-refuses-all-writes.md), and then a script, by a model.
+
+## How it showed
+
+On four cores, 60 callers sent the east batches of posts by authors with 200 followers each. Both sides' stores trailed by 2 to 3.7 s again and again, and a read of another user failed on each side.
+
+## Cause
+
+Only bulk writes were weighed by their fan-out. So the sized peak let 5,000 live posts a second through, and the least window 10,000, whatever they cost. These stores applied 2,500 a second.
+
+The suspicion was that a step of over 4 s passes for a standstill, whose lag is excused while writes go on at the peak. No step took that long here. By reading it can, and the steps then grow for as long as the peak is more than the stores apply.
+
+## Fix
+
+`LiveWeights` samples the followers and posts of one live batch after every 500 posts and follows. No write waits for that. While their mean is above 56, live events of that kind count for more, by up to four times, toward the window and the peak.
+The standard workload has 44.5 followers, so it keeps its weights.
+
+The callers saved 70,400 posts in 40 s, where they had saved 100,500. Other users' posts on the same gateway count for more too while a flood lasts.
+
+Stores that cannot apply the sized peak can still fall behind the other side's live writes. On four busy cores they come close: the west trailed by up to 2.6 s.
+
+## Test
+
+`WriteFlowTest.postsForManyFollowersCountTowardThePeakByTheirCost`, and `faults/costly_live_posts_fail_reads.py`. Both fail without the fix.

@@ -1,9 +1,11 @@
 package feedshift.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.consensus.group.Retention;
 import feedshift.consensus.group.Seat;
+import feedshift.consensus.replica.RaftApi;
 import feedshift.consensus.replica.ReplicatedLog;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Host;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -77,6 +80,20 @@ class SeatMovesTest {
     runUnderLoad(1000);
 
     assertThat(history.size()).isGreaterThan(before);
+  }
+
+  @Test
+  void aNodeThatMissedTheUpgradeGetsNoSeat() {
+    world = new SimWorld(1);
+    Arrays.stream(NODES).forEach(node -> RaftGroups.markNewCluster(world.disk(node)));
+    healAll();
+    runUnderLoad(200);
+    // An empty record reads as zeros, as the fields do that an earlier release lacks.
+    RaftApi.AskHolder early = RaftApi.ASK_HOLDER.request().decode(new byte[Integer.BYTES]);
+
+    assertThatThrownBy(() ->
+            world.call(holders[1], holders[2], RaftApi.ASK_HOLDER, early, Duration.ofSeconds(1)))
+        .hasMessageContaining("release before");
   }
 
   private void injectOne() {

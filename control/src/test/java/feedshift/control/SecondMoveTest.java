@@ -61,6 +61,15 @@ class SecondMoveTest {
   }
 
   @Test
+  void aSourceWithAnEarlierReleasesTotalsCanBeLeft() {
+    SOURCE.forEach(node -> bench.store(node).giveOldTotals(3));
+
+    move();
+
+    assertThat(serving()).isOne();
+  }
+
+  @Test
   void oneWrongCopyStopsAllShards() {
     bench.store(18).spoiledShard = 4;
     bench.command(Action.START);

@@ -17,6 +17,7 @@ import feedshift.core.api.LogApi;
 import feedshift.core.api.StoreApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.NodeApi;
 import feedshift.core.config.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.LeaderFinder;
@@ -45,6 +46,9 @@ final class SimCluster {
   private static final Duration TIMEOUT = Duration.ofMillis(400);
   private static final Duration PERIOD = Duration.ofMillis(20);
 
+  /** What the control nodes go by. */
+  private final Layout layout;
+
   final SimWorld world;
   final Side east;
   final Side west;
@@ -55,6 +59,11 @@ final class SimCluster {
   }
 
   SimCluster(SimWorld world) {
+    this(world, LAYOUT);
+  }
+
+  SimCluster(SimWorld world, Layout layout) {
+    this.layout = layout;
     this.world = world;
     east = new Side(Dc.EAST);
     west = new Side(Dc.WEST);
@@ -83,7 +92,7 @@ final class SimCluster {
         host -> {
           if (LAYOUT.node(node).roles().contains(Role.CONTROL)) {
             Host wrapped = wrap.apply(host);
-            roles.put(node, ControlRole.start(wrapped, LAYOUT, new RaftGroups(wrapped)));
+            roles.put(node, ControlRole.start(wrapped, layout, new RaftGroups(wrapped)));
           } else {
             FakeStore store = new FakeStore(node);
             (LAYOUT.node(node).dc() == Dc.EAST ? east : west).stores.put(node, store);
@@ -96,6 +105,11 @@ final class SimCluster {
     host.serve(
         StoreApi.BUCKET,
         (_, query) -> CompletableFuture.completedFuture(store.bucket(query.shard())));
+    host.serve(
+        NodeApi.INFO,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new NodeApi.Info(true, 0, 0, 0, 0, 0, 0, store.release)));
     Loop loop = host.newLoop("store");
     LeaderFinder finder =
         new LeaderFinder(LAYOUT.nodes(LAYOUT.node(store.node).dc(), Role.CONTROL));

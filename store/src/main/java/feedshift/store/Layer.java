@@ -11,6 +11,7 @@ import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.pace.Throttle;
 import feedshift.store.ship.Shipping;
+import feedshift.store.verify.DigestForm;
 import feedshift.store.verify.Digester;
 import feedshift.store.verify.HistoryCheck;
 import feedshift.store.verify.Vouching;
@@ -30,6 +31,7 @@ final class Layer {
   final Digester digester;
   final HistoryCheck historyCheck;
   final Vouching vouching;
+  final DigestForm form;
 
   /** How many numbers a copy's digest has. */
   final int buckets;
@@ -41,12 +43,18 @@ final class Layer {
   private final @Nullable Shipping shipping;
 
   /** What all of a node's layers share. */
-  record Shared(CutHistory cuts, Throttle throttle, Runnable onStepEnded, Runnable onDigest) {}
+  record Shared(
+      CutHistory cuts,
+      Throttle throttle,
+      DigestForm form,
+      Runnable onStepEnded,
+      Runnable onDigest) {}
 
   Layer(StoreNode node, Copies copies, IntFunction<ShardPlan> plans, Shared shared) {
     this.copies = copies;
     this.plans = plans;
     cuts = shared.cuts;
+    form = shared.form;
     Throttle throttle = shared.throttle;
     buckets = Digest.bucketsOf(node.tables());
     advancer = new Advancer(node, copies, cuts, throttle, plans, shared.onStepEnded);
@@ -104,6 +112,6 @@ final class Layer {
   ControlApi.CopyReport reportOn(Copy copy, long expectedBytes) {
     double progress =
         Math.max(advancer.progress(copy), shipping == null ? 0 : shipping.progress(copy));
-    return digester.report(copy, progress, expectedBytes).copiedFrom(copy.origins);
+    return digester.report(copy, progress, expectedBytes, form).copiedFrom(copy.origins);
   }
 }

@@ -1,6 +1,7 @@
 package feedshift.store;
 
 import feedshift.core.api.ControlApi.CopyReport;
+import feedshift.core.api.ControlApi.Revision;
 import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.core.api.Cut;
 import feedshift.core.api.ViewApi;
@@ -13,10 +14,13 @@ import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.HeldView;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.space.ListForecast;
+import feedshift.views.digest.Digest;
+import feedshift.views.optional.Derivation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** A node's copies of one optional view, which follow the plan of the main ones. */
 final class ViewLayer {
@@ -35,6 +39,8 @@ final class ViewLayer {
   private final CutHistory cuts;
   private final Copies main;
   private final IntFunction<ShardPlan> mainPlans;
+  private final boolean hasRevisedTables;
+  private final int[] revisedBuckets;
   private ViewApi.State state;
 
   ViewLayer(
@@ -50,6 +56,12 @@ final class ViewLayer {
     self = node.host().node();
     role = node.role();
     cuts = shared.cuts();
+    Derivation derivation = Derivation.of(state.view());
+    hasRevisedTables = !derivation.revisedTables().isEmpty();
+    revisedBuckets =
+        Stream.concat(derivation.revisedTables().stream(), derivation.rehashedTables().stream())
+            .flatMapToInt(Digest::bucketsIn)
+            .toArray();
     held = new HeldView(state.view());
     held.isNeeded = state.phase().isPartOfCopies();
     StoreNode own = node.forView(held);
@@ -124,7 +136,9 @@ final class ViewLayer {
     if (!isPartOf(shard)) {
       // A second move adds up all shards' digests, so a bucket has one place in all of them.
       boolean lacksBuckets = report.digest().length > 0 && state.isDigestedAt(report.digestCut());
-      return lacksBuckets ? JoinedReports.padded(report, layer.buckets) : report;
+      return lacksBuckets
+          ? JoinedReports.padded(report, layer.buckets, new Revision(revisedBuckets, true))
+          : report;
     }
     boolean isDigested =
         report.digestCut() == 0 || state.isDigestedAt(Math.abs(report.digestCut()));
@@ -135,7 +149,12 @@ final class ViewLayer {
     Copy copy = layer.copies.get(shard);
     return copy == null
         ? JoinedReports.missing(shard)
-        : layer.reportOn(copy, forecast.expectedBytes(copy));
+        : layer.reportOn(copy, forecast.expectedBytes(copy)).with(revisionOf(copy));
+  }
+
+  private Revision revisionOf(Copy copy) {
+    return new Revision(
+        revisedBuckets, layer.form.isCurrent() && (copy.isCurrent || !hasRevisedTables));
   }
 
   /** How far it is from serving. */

@@ -58,10 +58,21 @@ final class RollingRestart {
             "Nothing was restarted. Send apps to the %s, and run: feedshift nodes restart --dc %s --with-list"
                 .formatted(dc.other(), dc));
       }
-      old.stream().map(Entry::node).filter(nodes::contains).forEach(first::add);
+      Stream.concat(
+              old.stream(),
+              inventory.take(dc).stream()
+                  .filter(RollingRestart::isOldAndUnread)
+                  .filter(entry -> !entry.isSound()))
+          .map(Entry::node)
+          .filter(nodes::contains)
+          .forEach(first::add);
     }
     for (Node node : Stream.concat(first.stream(), nodes.stream()).distinct().toList()) {
-      Entry before = awaitSound(node, false);
+      boolean passesOldNodes =
+          first.contains(node)
+              && inventory.take(node.dc()).stream()
+                  .anyMatch(entry -> entry.node().equals(node) && isOldAndUnread(entry));
+      Entry before = awaitSound(node, false, passesOldNodes);
       if (isControl(node) && !first.contains(node)) {
         requireNone(
             oldListNodes(node.dc()), "Install this release on their machines, and run this again");
@@ -73,7 +84,7 @@ final class RollingRestart {
       } else if (before.health() == Probe.Health.SILENT) {
         System.out.println(node.name() + " is skipped: it is stopped and holds nothing.");
       } else {
-        restart(node, before.pid());
+        restart(node, before.pid(), passesOldNodes);
       }
     }
   }
@@ -88,6 +99,20 @@ final class RollingRestart {
   private static boolean isOld(String release) {
     return Stream.of(release, Release.NAME).allMatch(name -> name.matches("\\d+(\\.\\d+)*"))
         && Version.parse(release).compareTo(Version.parse(Release.NAME)) < 0;
+  }
+
+  /**
+   * The upgrade of such a node costs no read, and may be what other old nodes wait for. So it does
+   * not wait for those.
+   */
+  private static boolean isOldAndUnread(Entry entry) {
+    List<Role> roles = entry.node().roles();
+    return isOld(entry.release())
+        && !roles.contains(Role.LOG)
+        && !roles.contains(Role.CONTROL)
+        && (roles.contains(Role.LIST)
+            ? entry.copies().serving() == 0
+            : roles.contains(Role.ROW) && entry.copies().live() == 0);
   }
 
   private static boolean isControl(Node node) {
@@ -107,7 +132,8 @@ final class RollingRestart {
     }
   }
 
-  private void restart(Node node, long pid) throws IOException, InterruptedException {
+  private void restart(Node node, long pid, boolean passesOldNodes)
+      throws IOException, InterruptedException {
     inventory
         .whyNoStart(node)
         .ifPresent(why -> {
@@ -120,7 +146,7 @@ final class RollingRestart {
       throw Failure.failed(node.name() + " has not stopped");
     }
     starter.start(node);
-    awaitSound(node, true);
+    awaitSound(node, true, passesOldNodes);
     System.out.printf(
         Locale.ROOT, "%s is back after %.1f s.%n", node.name(), (System.nanoTime() - start) / 1e9);
   }
@@ -133,7 +159,8 @@ final class RollingRestart {
     return isBack ? !entry.isSound() : entry.isNeeded() && entry.pid() == 0;
   }
 
-  private Entry awaitSound(Node node, boolean isBack) throws InterruptedException {
+  private Entry awaitSound(Node node, boolean isBack, boolean passesOldNodes)
+      throws InterruptedException {
     Deadline deadline = Deadline.after(patience);
     try (ProgressLine progress = new ProgressLine()) {
       while (true) {
@@ -150,6 +177,9 @@ final class RollingRestart {
                                 || inventory.isNeeded(entry)
                                 || (isBack && entry.node().equals(node)))
                         .filter(entry -> holdsUp(entry, node, isBack))
+                        .filter(entry ->
+                            !(passesOldNodes && isOld(entry.release()))
+                                || entry.node().equals(node))
                         .map(entry -> entry.node().name()),
                     Stream.ofNullable(noStatus)
                         .map(why -> "the gateways' status (" + why.getMessage() + ")"))

@@ -61,6 +61,7 @@ public final class Fleet {
     long heapBytes;
     int machineCores;
     boolean namesViews;
+    boolean isOutdated;
 
     /** The sum of its replays' progress, and when that last rose or had no need to. */
     double fetched;
@@ -277,6 +278,7 @@ public final class Fleet {
       copy.report = null;
     }
     member.heard = true;
+    member.isOutdated = false;
 
     member.heardAt = now;
     member.knownPlan = report.knownPlan();
@@ -313,6 +315,11 @@ public final class Fleet {
         noteShortDigests(copyReport.shard(), copyReport.digestCut());
       }
     }
+  }
+
+  /** Notes a node whose reports are refused. See {@link OutdatedStores}. */
+  public void noteOutdated(int node) {
+    members.computeIfAbsent(node, _ -> new Member(node, now)).isOutdated = true;
   }
 
   /** Such a digest says nothing about the data: its node's release knows fewer views. */
@@ -665,14 +672,14 @@ public final class Fleet {
 
   /** What a shard's copies say that they lack, and which of them stand still. */
   public Stream<String> shortages(int shard) {
-    long outdated = lackingViews(shard);
+    long outdated = lackingViews(shard) | where(shard, copy -> copy.member.isOutdated);
     long still = stalled(shard) & reachable(shard) & ~outdated;
     return Stream.concat(
             Arrays.stream(copies[shard]).map(Copy::shortage),
             Stream.of(
                 outdated == 0
                     ? ""
-                    : "an earlier release, which lacks the enabled views, runs on %s: upgrade it"
+                    : "an earlier release, which cannot build this copy, runs on %s: upgrade it"
                         .formatted(names(shard, outdated)),
                 still == 0
                     ? ""

@@ -4,7 +4,9 @@ import feedshift.control.fleet.Fleet;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.StoreLedger;
 import feedshift.core.api.ControlApi.CopyReport;
+import feedshift.core.api.ControlApi.Revision;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares two row stores that have different shards, by their {@link StoreSums}. The source's word
@@ -68,6 +70,12 @@ public final class StoreDigests {
       expected[bucket] += lacking[bucket];
     }
     return expected;
+  }
+
+  /** That of the digest from which the expected one is made. */
+  public @Nullable Revision revisionOf(int shard) {
+    CopyReport report = sums.ofSecond(shard);
+    return report == null ? null : report.revision();
   }
 
   public long entriesOf(int shard) {

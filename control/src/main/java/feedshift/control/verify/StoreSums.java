@@ -116,21 +116,20 @@ final class StoreSums {
   }
 
   private static long agreeing(List<CopyReport> reports, CopyReport with) {
-    return reports.stream().filter(report -> Arrays.equals(report.digest(), with.digest())).count();
+    Revisions revisions = new Revisions(reports);
+    return reports.stream().filter(report -> revisions.agree(report, with)).count();
   }
 
   /** Tables that not every shard has yet are at a digest's end, and are left out. */
   private static long[] subtract(Collection<CopyReport> added, Collection<CopyReport> taken) {
-    int buckets =
-        Stream.concat(added.stream(), taken.stream())
-            .mapToInt(it -> it.digest().length)
-            .min()
-            .orElse(0);
+    List<CopyReport> all = Stream.concat(added.stream(), taken.stream()).toList();
+    int buckets = all.stream().mapToInt(it -> it.digest().length).min().orElse(0);
     long[] difference = new long[buckets];
     Arrays.setAll(
         difference,
         bucket ->
             RestaurantTag.decidesBucket(bucket) ? 0 : sum(added, bucket) - sum(taken, bucket));
+    new Revisions(all).unsureBuckets().forEach(bucket -> difference[bucket] = 0);
     return difference;
   }
 

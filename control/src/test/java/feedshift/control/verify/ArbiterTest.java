@@ -74,6 +74,36 @@ class ArbiterTest {
   }
 
   @Test
+  void copiesWithAnEarlierReleasesTotalsServeOnWhileEachIsReplayed() {
+    ROW_NODES.forEach(node -> bench.store(node).giveOldTotals(SHARD));
+
+    bench.command(Action.VERIFY);
+
+    bench.runUntil(() -> {
+      assertThat(shard().mismatch()).isEmpty();
+      assertThat(Long.bitCount(bench.ledger.shard(SHARD).readable() & Shard.ROWS)).isGreaterThan(1);
+      assertThat(bench.plan(SHARD).borrowers()).isEmpty();
+      return isWhole()
+          && ROW_NODES.stream().noneMatch(node -> bench.store(node).hasOldTotals(SHARD));
+    });
+  }
+
+  @Test
+  void oldTotalsExcuseNoOtherDifference() {
+    bench.store(ROW_A).giveOldTotals(SHARD);
+    bench.store(ROW_A).damage(SHARD);
+
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> !shard().mismatch().isEmpty());
+    bench.runUntil(this::isWhole);
+
+    bench.store(ROW_B).giveOldTotals(0);
+    bench.store(ROW_C).spoilsTotals = true;
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> !bench.shard(0).mismatch().isEmpty());
+  }
+
+  @Test
   void rowCopiesThatAllWentWrongStopServingAndAreReplayed() {
     differ(ROW_A, ROW_B, ROW_C);
     runSafelyUntil(() -> {

@@ -20,6 +20,7 @@ final class StepChecksums {
   private final long[] atStart;
   private final long[] atEnd;
   private final boolean[] hasMoved;
+  private boolean isCurrent = true;
 
   StepChecksums(Layout layout, long[] from) {
     this.layout = layout;
@@ -45,6 +46,7 @@ final class StepChecksums {
         atStart[stream] = before;
       }
       hasMoved[stream] = true;
+      isCurrent &= ends != null && ends.isCurrent();
       reached[stream] = position;
       atEnd[stream] = ends == null ? 0 : ends.reached().of(home);
     }
@@ -56,6 +58,8 @@ final class StepChecksums {
 
   /** Goes on from where an earlier step with the same start had got to. */
   synchronized void restore(State state) {
+    // A saved fetch does not say which release derived it.
+    isCurrent = false;
     for (int stream = 0; stream < reached.length; stream++) {
       hasMoved[stream] = state.reached[stream] != reached[stream];
       reached[stream] = state.reached[stream];
@@ -72,6 +76,7 @@ final class StepChecksums {
       Mark.requireSameEvents(before.checksum(stream), atStart[stream]);
       checksums[stream] = hasMoved[stream] ? atEnd[stream] : before.checksum(stream);
     }
-    return Mark.encode(reached, copy.owner, checksums);
+    copy.isCurrent = before.isCurrent() && isCurrent;
+    return Mark.encode(reached, copy.owner, checksums, copy.isCurrent);
   }
 }

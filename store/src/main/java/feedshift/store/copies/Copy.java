@@ -58,6 +58,9 @@ public final class Copy {
   /** What its marks say of whose it is. See {@link Mark#ownerOf}. */
   public volatile long owner;
 
+  /** See {@link Mark#isCurrent}. */
+  public volatile boolean isCurrent;
+
   /** How long a live step has lately taken to build and append its run. */
   public volatile long buildNanos;
 

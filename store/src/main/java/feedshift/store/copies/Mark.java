@@ -16,8 +16,10 @@ import feedshift.runtime.NewerFormat;
  * @param owner see {@link #ownerOf}
  * @param checksums the log's checksum of each stream at its position, or 0 where that is not known.
  *     Releases before 0.5.0 lack them, and skip them
+ * @param isCurrent whether all of the data is known to be derived by today's rules. Releases up to
+ *     0.9.1 lack it, and skip it
  */
-public record Mark(int format, long[] positions, long owner, long[] checksums) {
+public record Mark(int format, long[] positions, long owner, long[] checksums, boolean isCurrent) {
   /** The owner of an empty store. */
   static final long NOBODY = 0;
 
@@ -26,19 +28,23 @@ public record Mark(int format, long[] positions, long owner, long[] checksums) {
   /** Its cells are valid in today's format, which only adds trimmed posts. */
   private static final int OLDEST_FORMAT = 2;
 
-  private static final Codec<Mark> CODEC = Codec.of(Mark.class).paddedWithZeros(1);
+  private static final Codec<Mark> CODEC = Codec.of(Mark.class).paddedWithZeros(2);
 
   Mark(int format, long[] positions, long owner) {
-    this(format, positions, owner, new long[0]);
+    this(format, positions, owner, new long[0], true);
   }
 
   public static byte[] encode(long[] positions, long owner, long... checksums) {
-    return CODEC.encode(new Mark(FORMAT, positions, owner, checksums));
+    return encode(positions, owner, checksums, true);
+  }
+
+  public static byte[] encode(long[] positions, long owner, long[] checksums, boolean isCurrent) {
+    return CODEC.encode(new Mark(FORMAT, positions, owner, checksums, isCurrent));
   }
 
   /** The same mark for a copy of the store's files. */
   public byte[] encodeFor(long newOwner) {
-    return CODEC.encode(new Mark(format, positions, newOwner, checksums));
+    return CODEC.encode(new Mark(format, positions, newOwner, checksums, isCurrent));
   }
 
   /** A stream's checksum, or 0. */

@@ -1,0 +1,27 @@
+# One post from before the upgrade made every reshard fail
+
+## Found by
+
+An independent test of the operator's tools, by a model.
+
+## How it showed
+
+On 0.9.0 with the view `graph`, a user checked in at a restaurant whose id gave the post's two facts one key. After the upgrade, each move to a new row store ended in a mismatch, and a rollback barred the row copies.
+
+## Cause
+
+A fix of 0.9.1 changed what two tables hold for such a post, and old copies kept their rows.
+
+## Fix
+
+A copy records whether log nodes of today's release derived all of it. Its digest's report says so, and names the buckets that have changed between releases. Control compares those only among current copies.
+If a shard's copies differ only there, `Renewal` has the row copies that are not current replayed, one at a time. That also mends the wrong total.
+
+A new version of the files was the first idea. Each row node would then replay in the middle of the upgrade, from log nodes of both releases, and be outvoted by its old siblings.
+
+The cost is that real damage to those three tables of an old copy is no mismatch: the copy serves until its turn to be replayed. An old list copy keeps its totals until its node restarts.
+A wrong total from 0.9.0 stays until a verification meets a newer copy, or a reshard leaves the store. Control of an earlier release still takes the difference for a mismatch, and settles it by a replay.
+
+## Test
+
+`ArbiterTest.copiesWithAnEarlierReleasesTotalsServeOnWhileEachIsReplayed` and `oldTotalsExcuseNoOtherDifference`, `SecondMoveTest.aSourceWithAnEarlierReleasesTotalsCanBeLeft`, `StepChecksumsTest`, and `faults/one_post_from_before_the_upgrade_fails_every_reshard.py`.

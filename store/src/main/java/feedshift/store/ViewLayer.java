@@ -14,6 +14,7 @@ import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.HeldView;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.space.ListForecast;
+import feedshift.store.space.SpareRoom;
 import feedshift.views.digest.Digest;
 import feedshift.views.optional.Derivation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -31,6 +32,7 @@ final class ViewLayer {
 
   final Layer layer;
   final ListForecast forecast;
+  final SpareRoom spareRoom;
 
   private final HeldView held;
   private final Sharding sharding;
@@ -67,6 +69,7 @@ final class ViewLayer {
     StoreNode own = node.forView(held);
     layer = new Layer(own, main.forView(own), this::planOf, shared);
     layer.copies.belongTo(main.lineage(), self);
+    spareRoom = new SpareRoom(own, layer.copies);
     forecast = new ListForecast(node, state.view());
     if (node.role() == Role.LIST) {
       forecast.keepSaving();

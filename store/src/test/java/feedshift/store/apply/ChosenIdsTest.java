@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.ControlApi.StoreOrders;
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.NodeApi;
 import feedshift.core.config.Sharding;
@@ -31,7 +32,10 @@ import feedshift.views.directory.DirectoryUpdate;
 import feedshift.views.directory.PostDirectory;
 import feedshift.views.directory.Spread;
 import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.feeds.KnownStretches;
+import feedshift.views.feeds.ReadBudget;
 import feedshift.views.optional.Derivation;
+import feedshift.views.optional.Likes;
 import feedshift.views.optional.Switches;
 import feedshift.views.sort.Workspace;
 import java.time.Duration;
@@ -139,6 +143,28 @@ class ChosenIdsTest {
     try (Snapshot cells = rig.newest(0)) {
       int longest = longestCell(cells, tables.getFirst());
       Assumptions.assumeTrue(longest < 4096, "expected to fail: a cell has " + longest + " bytes");
+    }
+  }
+
+  @Test
+  void otherPostsLikersArePassedOnceAndNeverShown() {
+    List<Event> likes = new ArrayList<>(likesOfOneRow(20_000));
+    Event first = likes.getFirst();
+    likes.add(
+        new Event(3, 1, TIME - 1, EventType.LIKE, first.subject(), first.post(), 0, null, null));
+    ViewsRig rig = rig(ONE, Derivation.of(View.LIKES).tables(), likes);
+    rig.advance(View.LIKES, 0, rig.end, Workspace.IN_MEMORY);
+    KnownStretches known = new KnownStretches(1 << 20);
+
+    try (Snapshot cells = rig.newest(0)) {
+      for (ReadBudget budget : List.of(ReadBudget.unlimited(), ReadBudget.usual())) {
+        for (Event like : likes.subList(0, 2)) {
+          var list = Likes.LIKERS.stretchOf(0, like.subject(), like.post(), null, 3);
+          assertThat(Switches.read(cells, Likes.LIKERS.lists(), list, budget, known))
+              .extracting(ViewApi.Item::user)
+              .isEqualTo(like.equals(first) ? List.of(USER, 3L) : List.of(USER));
+        }
+      }
     }
   }
 

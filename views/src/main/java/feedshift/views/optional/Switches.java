@@ -17,8 +17,8 @@ import feedshift.views.feeds.FeedTables;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
 import feedshift.views.sort.Workspace;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,19 +143,12 @@ public final class Switches implements Part {
       KnownStretches known) {
     ViewApi.Item start = list.after();
     FeedKey after = start == null ? null : new FeedKey(start.time(), start.user(), list.owner());
-    List<ViewApi.Item> items = new ArrayList<>();
-    for (int read = list.limit(); read == list.limit() && items.size() < list.limit(); ) {
-      FeedReader reader = new FeedReader(new StoreApi.Stretch(after, list.limit()), budget, known);
-      reader.addList(snapshot, table, list.row());
-      read = FeedEntries.count(reader.entries());
-      for (int i = 0; i < read && items.size() < list.limit(); i++) {
-        after = FeedEntries.key(reader.entries(), i);
-        if (after.author() == list.owner()) {
-          items.add(new ViewApi.Item(after.time(), after.id()));
-        }
-      }
-    }
-    return items;
+    FeedReader reader = new FeedReader(new StoreApi.Stretch(after, list.limit()), budget, known);
+    reader.addList(snapshot, table, list.row(), list.owner());
+    return IntStream.range(0, FeedEntries.count(reader.entries()))
+        .mapToObj(i -> FeedEntries.key(reader.entries(), i))
+        .map(key -> new ViewApi.Item(key.time(), key.id()))
+        .toList();
   }
 
   private static void mergeStates(ByteReader older, ByteReader newer, ByteWriter out) {

@@ -32,7 +32,13 @@ final class Rivals implements Closeable {
   /** Refused events are settled in rounds of this size, each with one pass over the accepted. */
   private static final long ROUND_BYTES = 16 << 20;
 
-  private record Identity(long id, long actor) {}
+  /** Its order keeps a hash set quick when ids are chosen to collide. */
+  private record Identity(long id, long actor) implements Comparable<Identity> {
+    @Override
+    public int compareTo(Identity other) {
+      return id != other.id ? Long.compare(id, other.id) : Long.compare(actor, other.actor);
+    }
+  }
 
   /** Saves a batch of rivals. */
   interface Restorer {

@@ -6,7 +6,9 @@ import feedshift.consensus.RaftGroups;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.ClusterFile;
+import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
 import feedshift.core.fence.Fence;
 import feedshift.gateway.server.GatewayRole;
@@ -70,6 +72,24 @@ public final class NodeCommand implements Callable<Integer> {
     }
   }
 
+  /**
+   * Only the lost disks knew where the log's seats had moved, so a new log waits for its founders.
+   */
+  static void requireFounders(ClusterConfig config, Dc dc) {
+    List<String> drained =
+        config.nodes().stream()
+            .filter(node -> node.dc() == dc && node.roles().contains(Role.LOG))
+            .limit(LogSeats.founderCount(config, dc))
+            .filter(config::isDrained)
+            .map(Node::name)
+            .toList();
+    if (!drained.isEmpty()) {
+      throw Failure.usage(
+          "this file cannot start a new cluster, since its first log nodes include drained ones: %s. Make a new file with feedshift deploy, or leave out --new-cluster if this node joins a cluster that has run before"
+              .formatted(String.join(", ", drained)));
+    }
+  }
+
   private int run(LogOutput output) throws InterruptedException {
     ClusterConfig config = ClusterFile.read(flags.target.file());
     Layout layout = new Layout(config);
@@ -86,6 +106,9 @@ public final class NodeCommand implements Callable<Integer> {
         ProcessHandle.current().pid(),
         Release.NAME);
     RealHost host = RealHost.endingBy(output::closeAndHalt, layout, number);
+    if (flags.newCluster && FolderLabel.isNew(host.disk())) {
+      requireFounders(config, node.dc());
+    }
     Restart.serve(host);
     host.tuneProcess();
     AtomicReference<@Nullable RaftGroups> raft = new AtomicReference<>();

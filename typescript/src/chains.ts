@@ -2,7 +2,7 @@ import { SESSION_HEADER } from "./answer.js";
 import { Chain, type Given } from "./chain.js";
 import { FeedshiftError } from "./errors.js";
 import { LostChain } from "./lost-chain.js";
-import type { RefusedTokens } from "./refused-tokens.js";
+import type { Moment, RefusedTokens } from "./refused-tokens.js";
 
 export const CHAINS_HEADER = "Feedshift-Chains";
 const SUCCEEDS_HEADER = "Feedshift-Succeeds";
@@ -38,7 +38,7 @@ export class Chains {
     const token = headers.get(SESSION_HEADER) ?? "";
     const places = headers.get(SUCCEEDS_HEADER)?.split(",") ?? [];
     const succeeded = [...this.open].filter((_, index) => places.includes(`${index}`));
-    const continued = this.follow(fates?.split(",") ?? [], token);
+    const continued = this.follow(fates?.split(",") ?? [], token, this.refused.now(headers));
     for (const chain of succeeded) {
       continued.succeed(chain, token);
     }
@@ -51,7 +51,7 @@ export class Chains {
     return tokens;
   }
 
-  private follow(fates: string[], token: string): Chain {
+  private follow(fates: string[], token: string, now: Moment): Chain {
     const lossesNow = this.losses + fates.filter((fate) => fate === "lost").length;
     if (lossesNow > this.losses) {
       // Whoever has heard only of an earlier loss must hear of this one too.
@@ -62,7 +62,7 @@ export class Chains {
     let continued: Chain | undefined;
     for (const [index, chain] of [...this.open].entries()) {
       if (fates[index] === "lost") {
-        this.lost.push(new LostChain(++this.losses, chain));
+        this.lost.push(new LostChain(++this.losses, now, chain));
         this.open.delete(chain);
       } else if (fates[index] === "continued" && continued) {
         continued.absorb(chain, token);

@@ -1,6 +1,6 @@
 import type { Chain, Given } from "./chain.js";
 import { MOST_ACTORS, Recent } from "./recent.js";
-import type { RefusedTokens } from "./refused-tokens.js";
+import type { Moment, RefusedTokens } from "./refused-tokens.js";
 
 /** What an actor's tokens owe to a lost chain. It has no token once they have heard of the loss. */
 interface Debt {
@@ -23,6 +23,7 @@ export class LostChain {
   /** `number` counts the batcher's losses, from 1. */
   constructor(
     private readonly number: number,
+    private readonly found: Moment,
     chain: Chain,
   ) {
     this.head = chain.head;
@@ -50,7 +51,8 @@ export class LostChain {
   settle(actor: string, refused: RefusedTokens, lossesNow: number): boolean {
     const given = (this.actors.get(actor) ?? this.strangers.get(actor))?.given;
     // A read with a shared token is known to be this actor's only if it had them as its viewer.
-    const wasRefused = given && refused.has(given.token, given.isShared ? actor : undefined);
+    const wasRefused =
+      given && refused.covers(this.found, given.token, given.isShared ? actor : undefined);
     if (!wasRefused || !this.isToldBy(given, lossesNow)) {
       return false;
     }

@@ -174,7 +174,7 @@ export class Session {
       const url = `${path}?${new URLSearchParams(parameters)}`;
       const answer = await this.transport.read(url, this.state);
       if (answer.status === 409) {
-        this.refused.add(this.state, this.viewer ?? owner);
+        this.refused.add(this.state, this.viewer ?? owner, answer.headers);
       }
       this.keepToken(answer);
       this.behind = answer.seconds("Feedshift-Behind");

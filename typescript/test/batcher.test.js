@@ -54,6 +54,7 @@ class Model {
   untold = new Set();
   /** A side calls the other's chain lost only once it holds what is left, which is then safe. */
   mirrored = [0, 0];
+  restores = 0;
 
   write(side, actors) {
     const heads = this.chains.heads().split(",").filter(Boolean);
@@ -66,6 +67,7 @@ class Model {
       this.mirrored[1 - side] = this.writes.length;
     }
     const headers = new Headers({
+      "Feedshift-History": this.restores,
       "Feedshift-Succeeds": succeeded.join(","),
       "Feedshift-Session": this.writes.push({ side, actors }) - 1,
       "Feedshift-Chains": fates.join(","),
@@ -75,12 +77,11 @@ class Model {
     }
   }
 
-  /** Two losses with no write to that side between them are one for the batcher. */
   lose(side, count, goesDeeper = false) {
     const unsafe = this.writes.slice(goesDeeper ? this.mirrored[side] : 0);
     const latest = unsafe.filter((write) => write.side === side).slice(-count);
-    const mayPass = goesDeeper && !latest.at(-1)?.isLost;
-    const first = mayPass ? 0 : latest.findLastIndex((it) => it.isLost) + 1;
+    this.restores++;
+    const first = goesDeeper ? 0 : latest.findLastIndex((it) => it.isLost) + 1;
     for (const write of latest.slice(first).filter((it) => !it.isLost)) {
       write.isLost = true;
       for (const actor of write.actors) {
@@ -97,7 +98,8 @@ class Model {
   read(actor) {
     const isRefused = this.partsOf(actor).some((write) => write.isLost);
     if (isRefused) {
-      this.refused.add(this.tokens.get(actor), actor);
+      const headers = new Headers({ "Feedshift-History": this.restores });
+      this.refused.add(this.tokens.get(actor), actor, headers);
       this.untold.delete(actor);
     }
     return isRefused;

@@ -89,13 +89,13 @@ final class Chain {
   }
 
   /** Some of its events are gone, so it takes no more. */
-  LostChain end(int loss) {
+  LostChain end(int loss, RefusedTokens.Moment found) {
     for (long actor : earlier.keySet()) {
       String token = tokenOf(actor);
       if (token != null) {
         tokens.putIfAbsent(actor, new Last(token, null));
       }
     }
-    return new LostChain(loss, head, tokens, ofForgotten);
+    return new LostChain(loss, found, head, tokens, ofForgotten);
   }
 }

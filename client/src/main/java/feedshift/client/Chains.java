@@ -43,7 +43,7 @@ final class Chains {
   Map<Long, String> saved(Answer answer, Collection<Long> actors) {
     String token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse("");
     List<Chain> sent = List.copyOf(open);
-    Chain continued = follow(sent, fatesIn(answer), token);
+    Chain continued = follow(sent, fatesIn(answer), token, refused.now(answer));
     List<String> succeeded =
         List.of(answer.headers().firstValue(SUCCEEDS_HEADER).orElse("").split(","));
     for (int i = 0; i < sent.size(); i++) {
@@ -77,7 +77,7 @@ final class Chains {
                 null));
   }
 
-  private Chain follow(List<Chain> sent, String header, String token) {
+  private Chain follow(List<Chain> sent, String header, String token, RefusedTokens.Moment now) {
     String[] fates = header.split(",", -1);
     int lossesNow = losses + Collections.frequency(List.of(fates), "lost");
     if (lossesNow > losses) {
@@ -93,7 +93,7 @@ final class Chains {
         continued.absorb(chain, token);
         open.remove(chain);
       } else if (fates[i].equals("lost")) {
-        lost.add(chain.end(++losses));
+        lost.add(chain.end(++losses, now));
         open.remove(chain);
       }
     }

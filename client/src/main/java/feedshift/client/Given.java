@@ -10,8 +10,8 @@ package feedshift.client;
  */
 record Given(String token, boolean isShared, boolean isJoined, boolean hadLoss, int losses) {
   /** A read with a shared token is known to be this actor's only if it has them as its viewer. */
-  boolean wasRefusedTo(long actor, RefusedTokens refused) {
-    return refused.contains(token, isShared ? actor : RefusedTokens.ANYONE);
+  boolean wasRefusedTo(long actor, RefusedTokens refused, RefusedTokens.Moment found) {
+    return refused.covers(token, isShared ? actor : RefusedTokens.ANYONE, found);
   }
 
   /**

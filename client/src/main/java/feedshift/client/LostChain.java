@@ -21,6 +21,7 @@ final class LostChain {
   private static final Debt HEARD = new Debt(null, null);
 
   private final int loss;
+  private final RefusedTokens.Moment found;
 
   /** A read with it is sure to be refused, which is not so for the tokens from before the loss. */
   private final String head;
@@ -33,8 +34,14 @@ final class LostChain {
   private @Nullable String ofForgotten;
 
   /** {@code loss} counts the batcher's losses, from 1. */
-  LostChain(int loss, String head, Map<Long, Chain.Last> tokens, @Nullable String ofForgotten) {
+  LostChain(
+      int loss,
+      RefusedTokens.Moment found,
+      String head,
+      Map<Long, Chain.Last> tokens,
+      @Nullable String ofForgotten) {
     this.loss = loss;
+    this.found = found;
     this.head = head;
     this.ofForgotten = ofForgotten;
     tokens.forEach((actor, last) -> actors.put(actor, new Debt(last.token(), last.given())));
@@ -51,7 +58,9 @@ final class LostChain {
     Debt debt = actors.getOrDefault(actor, strangers.get(actor));
     Given given = debt == null ? null : debt.given();
     boolean hasHeard =
-        given != null && given.tellsOf(loss, lossesNow) && given.wasRefusedTo(actor, refused);
+        given != null
+            && given.tellsOf(loss, lossesNow)
+            && given.wasRefusedTo(actor, refused, found);
     if (hasHeard) {
       note(actor, HEARD);
     }

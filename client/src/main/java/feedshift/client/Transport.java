@@ -68,7 +68,7 @@ final class Transport {
   Answer read(String path, String session, long viewer) {
     Answer answer = send(path, List.of(), SESSION_HEADER, session).answer();
     if (answer.status() == 409) {
-      refused.add(session, viewer);
+      refused.add(session, viewer, answer);
     }
     return answer;
   }

@@ -106,6 +106,8 @@ class LostWritesTest {
     /** A side calls the other's chain lost only once it holds what is left, which is then safe. */
     private final int[] mirrored = new int[2];
 
+    private int restores;
+
     void write(int side, List<Long> actors) {
       Set<Integer> includes = new HashSet<>(Set.of(writes.size()));
       List<Write> heads =
@@ -127,7 +129,9 @@ class LostWritesTest {
               Chains.HEADER,
               List.of(fates),
               Chains.SUCCEEDS_HEADER,
-              List.of(succeeded));
+              List.of(succeeded),
+              RefusedTokens.HISTORY_HEADER,
+              List.of("" + restores));
       writes.add(new Write(side, actors, includes));
       Answer answer = new Answer(200, HttpHeaders.of(headers, (a, b) -> true), new byte[0]);
       cookies.putAll(chains.saved(answer, actors));
@@ -152,16 +156,15 @@ class LostWritesTest {
       lose(side, count, false);
     }
 
-    /** Two losses with no write to that side between them are one for the batcher. */
     void lose(int side, int count, boolean goesDeeper) {
       int[] latest =
           IntStream.iterate(writes.size() - 1, i -> i >= 0, i -> i - 1)
               .filter(i -> writes.get(i).side() == side)
               .limit(count)
               .toArray();
-      boolean mayPass = goesDeeper && latest.length > 0 && !lost.contains(latest[0]);
+      restores++;
       IntStream.of(latest)
-          .takeWhile(i -> !lost.contains(i) || (mayPass && i >= mirrored[side]))
+          .takeWhile(i -> !lost.contains(i) || (goesDeeper && i >= mirrored[side]))
           .filter(i -> !lost.contains(i))
           .forEach(i -> {
             lost.add(i);
@@ -174,7 +177,11 @@ class LostWritesTest {
       if (!cookies.containsKey(actor) || !isRefused(actor)) {
         return false;
       }
-      refused.add(cookies.remove(actor), actor);
+      var headers = Map.of(RefusedTokens.HISTORY_HEADER, List.of("" + restores));
+      refused.add(
+          cookies.remove(actor),
+          actor,
+          new Answer(409, HttpHeaders.of(headers, (a, b) -> true), new byte[0]));
       untold.remove(actor);
       return true;
     }

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session {
   public static final String HEADER = "Feedshift-Session";
+
+  /** It goes with each report of a loss, so that a batcher can tell two restores from one. */
+  public static final String HISTORY_HEADER = "Feedshift-History";
+
   public static final long NOBODY = -1;
 
   private static final Dc[] HOMES = Dc.values();

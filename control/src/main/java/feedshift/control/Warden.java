@@ -246,6 +246,8 @@ final class Warden {
     LOG.warn("On an operator's word, the {} goes on from its own old logs", dc);
     isChecked = true;
     Origin next = own.with(refills).in(Phase.SERVING);
+    Eras first = Eras.first(host.wallMillis(), layout.streams());
+    log.append(Objects.requireNonNull(ledger.origin()).encodeWith(first, null));
     record(next, refilling.emptyFirstCut(ledger, next));
   }
 
@@ -315,7 +317,7 @@ final class Warden {
       if (firstCut != null) {
         LOG.info("The {} has the log again, and rebuilds its stores", dc);
         log.append(firstCut.encode());
-        Eras earlier = refilling.earlierEras();
+        Eras earlier = refilling.firstEras(host.wallMillis());
         if (earlier != null) {
           log.append(origin.encodeWith(earlier, null));
         }
@@ -325,7 +327,7 @@ final class Warden {
   }
 
   private void noteIfUnstopped(Origin origin) {
-    if (origin.isServing()) {
+    if (origin.isServing() && log.hasDeliveredWhatItFound()) {
       unstoppedAt = now();
     }
   }
@@ -401,7 +403,7 @@ final class Warden {
 
   Introduction introduction(@Nullable Eras eras, boolean readsEras) {
     Origin origin = ledger.origin();
-    if (origin == null || !log.isCurrent()) {
+    if (origin == null || !log.hasDeliveredWhatItFound()) {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
     }
     Cut newest = ledger.newest();

@@ -15,7 +15,9 @@ import feedshift.runtime.Method;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,13 +75,16 @@ class SurvivorTest {
     assertThat(app.once(EAST, read(losers)).status()).isIn(409, 503);
 
     refillTheWest();
+    Set<String> histories = new HashSet<>();
     for (Dc dc : Dc.values()) {
       assertThat(app.answer(dc, read(survivors)).json().path("entries")).hasSize(3);
       assertThat(app.counter(dc, Scenario.OF_AUTHOR, "photos")).isEqualTo(3);
       Http.Reply told = app.answer(dc, read(losers));
       assertThat(told.status()).isEqualTo(409);
+      histories.add(told.headerMap().get("Feedshift-History"));
       assertThat(app.answer(dc, read(sessionOf(told))).status()).isEqualTo(200);
     }
+    assertThat(histories).singleElement().isNotNull();
   }
 
   @Test
@@ -144,6 +149,59 @@ class SurvivorTest {
     assertThat(refresh.json().findValuesAsString("id")).containsExactly("2000");
   }
 
+  @Test
+  void aLoneRefillBesideADeadGatewayHasAnEra() {
+    cluster.kill(cluster.nodes(EAST));
+    cluster.kill(cluster.nodes(WEST, Role.GATEWAY)[1]);
+    refillTheWestAlone();
+
+    assertThat(cluster.askControl(WEST, DcApi.STATE).eras()).isNotNull();
+  }
+
+  @Test
+  void theEmptyLogsOfARefillThatStandsStillHaveNeverServed() {
+    assertThat(logsOfTheWest()).isNotEmpty().noneMatch(DcApi.HeldLog::hasNeverServed);
+    int[] west = cluster.nodes(WEST);
+    cluster.cutLink();
+    cluster.kill(west);
+    Arrays.stream(west).forEach(node -> world.disk(node).wipe());
+    cluster.start(west);
+    runSeconds(1);
+    cluster.refill(WEST);
+    runSeconds(5);
+
+    assertThat(logsOfTheWest()).isNotEmpty().allMatch(DcApi.HeldLog::hasNeverServed);
+  }
+
+  private List<DcApi.HeldLog> logsOfTheWest() {
+    int[] logs = cluster.nodes(WEST, Role.LOG);
+    return world.call(logs[0], logs[1], DcApi.HELD_LOGS, Method.NONE).all();
+  }
+
+  @Test
+  void aStoppedSideThatRestartsConfirmsNoDisks() {
+    Disks old = Disks.of(cluster);
+    write(WEST, 1);
+    runSeconds(1);
+    old.putBack(cluster.nodes(WEST));
+    runSeconds(8);
+    Disks later = Disks.of(cluster);
+    write(EAST, 2);
+    later.putBack(cluster.nodes(EAST));
+    runSeconds(8);
+
+    cluster.kill(cluster.nodes(WEST));
+    // Its elections are slow, so that the east is sure to ask before them.
+    world.setLoss((from, _, method) ->
+        method.equals("raft.message") && cluster.layout.node(from).dc() == WEST);
+    cluster.start(cluster.nodes(WEST));
+    runSeconds(2);
+    world.setLoss((_, _, _) -> false);
+    runSeconds(8);
+
+    assertThat(app.once(EAST, read(null)).text()).contains("feedshift vouch");
+  }
+
   private int controlsLeader() {
     int[] leader = {-1};
     for (int node : cluster.nodes(EAST, Role.CONTROL)) {
@@ -173,7 +231,7 @@ class SurvivorTest {
 
   /** Does what {@code feedshift refill --alone} does. */
   private void refillTheWestAlone() {
-    int[] west = cluster.nodes(WEST);
+    int[] west = Arrays.stream(cluster.nodes(WEST)).filter(world::isUp).toArray();
     DcState before = cluster.askControl(WEST, DcApi.STATE);
     cluster.refill(west, DcState.drawSuccessor(world.random(), before.lineage()));
     cluster.askControl(WEST, DcApi.STATE);

@@ -40,10 +40,14 @@ record LoneRefill(
     return recordedPeer() == 0 || DcState.isAbandoned(recordedPeer());
   }
 
+  /**
+   * A log that has never served is empty or a part of a copy, as after a refill that stood still.
+   */
   void requireLogs(boolean acceptsLoss) {
     List<Integer> missing =
         IntStream.range(0, config.partitions())
-            .filter(number -> logs.stream().noneMatch(log -> log.partition() == number))
+            .filter(number ->
+                logs.stream().noneMatch(log -> log.partition() == number && !log.hasNeverServed()))
             .boxed()
             .toList();
     if (!missing.isEmpty() && !acceptsLoss) {

@@ -31,6 +31,13 @@ public record Eras(List<Era> all) {
     public static final long ALL = Long.MAX_VALUE;
   }
 
+  /** The list of a history that has lost nothing so far. */
+  public static Eras first(long wallMillis, int streams) {
+    long[] kept = new long[streams];
+    Arrays.fill(kept, Era.ALL);
+    return new Eras(List.of(new Era(Math.max(wallMillis, 1), kept)));
+  }
+
   public long newest() {
     return all.getLast().id();
   }

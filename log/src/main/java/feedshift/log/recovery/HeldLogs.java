@@ -21,7 +21,9 @@ public final class HeldLogs {
         if (disk.list().contains(name) && OldLogFolders.holdsLog(disk.folder(name))) {
           ServedMark.Mark mark = ServedMark.readIn(disk.folder(name));
           long lineage = RaftGroups.lineageIn(disk.folder(name).folder("raft"));
-          held.add(new DcApi.HeldLog(partition, lineage, mark == null ? 0 : mark.refills()));
+          held.add(
+              new DcApi.HeldLog(
+                  partition, lineage, mark == null ? 0 : mark.refills(), mark == null));
         }
       }
     }

@@ -48,6 +48,20 @@ class LostWritesTest {
   }
 
   @Test
+  void aSecondRestoreWithNoWriteBetweenIsToldToo() {
+    Model model = new Model();
+    model.write(0, List.of(0L));
+    model.write(0, List.of(0L));
+    model.lose(0, 1);
+    assertThat(model.read(0)).isTrue();
+    model.lose(0, 2, true);
+    model.write(0, List.of(0L));
+    assertThat(model.read(0)).isTrue();
+    model.write(0, List.of(0L));
+    assertThat(model.read(0)).isFalse();
+  }
+
+  @Test
   void aForgottenActorIsToldOnce() {
     Model model = new Model();
     model.write(0, List.of(0L));

@@ -145,6 +145,17 @@ final class BackupCheck {
     if (since != null) {
       reached.add(ExportStamp.fingerprint(since));
     }
+    List<Started> waiting = notFollowing(reached);
+    return waiting.isEmpty()
+        ? null
+        : "a piece is missing: the export in "
+            + waiting.getFirst().file
+            + " goes on from one that is not in the input";
+  }
+
+  /** The exports to which no chain of the input's exports leads from one of the positions. */
+  private List<Started> notFollowing(Set<Integer> positions) {
+    Set<Integer> reached = new HashSet<>(positions);
     List<Started> waiting = new ArrayList<>(starts);
     for (int before = -1; waiting.size() != before; ) {
       before = waiting.size();
@@ -155,15 +166,19 @@ final class BackupCheck {
         }
       }
     }
-    return waiting.isEmpty()
-        ? null
-        : "a piece is missing: the export in "
-            + waiting.getFirst().file
-            + " goes on from one that is not in the input";
+    return waiting;
   }
 
-  /** Names two exports that hold the events after one position, or null. */
-  @Nullable String overlap() {
+  /** Names an export that repeats another, or that starts before {@code since}, or null. */
+  @Nullable String overlap(@Nullable String since) {
+    if (since != null) {
+      for (Started start : notFollowing(Set.of(ExportStamp.fingerprint(since)))) {
+        if (!start.isEmpty) {
+          return "lines may be repeated: an export in %s starts before the position of --since"
+              .formatted(start.file);
+        }
+      }
+    }
     Map<Integer, Integer> skipped = new HashMap<>();
     starts.stream()
         .filter(start -> start.isEmpty && start.stamp.since() != start.position())

@@ -3,8 +3,6 @@ package feedshift.cli.transfer;
 import feedshift.cli.console.Failure;
 import feedshift.cli.console.ProgressLine;
 import java.io.Closeable;
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +21,12 @@ final class EventBatches implements Closeable {
   /** Has seen the whole input once {@link #next} has returned an empty batch. */
   final BackupCheck check = new BackupCheck();
 
-  private record OpenFile(FileInputStream in, long size, EventReader reader, RoundedIds ids) {}
+  private record OpenFile(InputFile in, long size, EventReader reader, RoundedIds ids) {}
 
   private final Iterator<Path> files;
   private final boolean namesFiles;
   private final boolean idsAreExact;
+  private final boolean areSent;
   private final long totalBytes;
   private long bytesOfEarlierFiles;
   private volatile long bytesRead;
@@ -35,6 +34,10 @@ final class EventBatches implements Closeable {
   private @Nullable Failure failure;
 
   EventBatches(List<Path> files, boolean idsAreExact) {
+    this(files, idsAreExact, true);
+  }
+
+  private EventBatches(List<Path> files, boolean idsAreExact, boolean areSent) {
     for (Path file : files) {
       if (!file.equals(STANDARD_INPUT) && (!Files.exists(file) || Files.isDirectory(file))) {
         throw Failure.usage(file + " is not a file");
@@ -42,6 +45,7 @@ final class EventBatches implements Closeable {
     }
     this.files = files.iterator();
     this.idsAreExact = idsAreExact;
+    this.areSent = areSent;
     namesFiles = files.size() > 1;
     totalBytes =
         canBeReadTwice(files) ? files.stream().mapToLong(file -> file.toFile().length()).sum() : 0;
@@ -54,7 +58,7 @@ final class EventBatches implements Closeable {
 
   /** Reads files to their end, without sending them anywhere. */
   static BackupCheck scan(List<Path> files, boolean idsAreExact) throws IOException {
-    try (EventBatches batches = new EventBatches(files, idsAreExact);
+    try (EventBatches batches = new EventBatches(files, idsAreExact, false);
         ProgressLine progress = new ProgressLine()) {
       while (!batches.next().isEmpty()) {
         progress.show(batches.bar() + "checking");
@@ -110,7 +114,7 @@ final class EventBatches implements Closeable {
     }
     file.ids.check();
     if (totalBytes > 0 && open != null) {
-      bytesRead = bytesOfEarlierFiles + file.in.getChannel().position();
+      bytesRead = bytesOfEarlierFiles + file.in.position();
     }
   }
 
@@ -118,17 +122,15 @@ final class EventBatches implements Closeable {
     Path path = files.next();
     boolean isStandardInput = path.equals(STANDARD_INPUT);
     String name = isStandardInput ? "standard input" : path.toString();
-    FileInputStream in =
-        isStandardInput
-            ? new FileInputStream(FileDescriptor.in)
-            : new FileInputStream(path.toFile());
+    InputFile in = new InputFile(path);
+    GzipDamage damage = areSent ? in.findDamage() : null;
     RoundedIds ids = new RoundedIds(idsAreExact);
     check.nextFile(name);
     open =
         new OpenFile(
             in,
             path.toFile().length(),
-            new EventReader(in, namesFiles ? name : "", check::note, ids),
+            new EventReader(in.content(), damage, namesFiles ? name : "", check::note, ids),
             ids);
     return open;
   }

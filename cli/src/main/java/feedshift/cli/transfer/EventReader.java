@@ -26,20 +26,27 @@ final class EventReader {
   private final Consumer<ExportStamp> onStamp;
   private final RoundedIds numbers;
   private final BufferedInputStream source;
+  private final @Nullable GzipDamage damage;
   private final byte[] buffer = new byte[1 << 16];
   private final ByteWriter text = new ByteWriter();
   private @Nullable InputStream in;
   private int position;
   private int end;
   private long given;
-  private boolean isCutShort;
+  private @Nullable String flaw;
   private long line = 1;
   private boolean inArray;
   private long element;
 
-  /** {@code file} is as in {@link InputEvent}. */
-  EventReader(InputStream source, String file, Consumer<ExportStamp> onStamp, RoundedIds numbers) {
+  /** {@code file} is as in {@link InputEvent}. Nothing is read past known damage. */
+  EventReader(
+      InputStream source,
+      @Nullable GzipDamage damage,
+      String file,
+      Consumer<ExportStamp> onStamp,
+      RoundedIds numbers) {
     this.source = new BufferedInputStream(source, buffer.length);
+    this.damage = damage;
     this.file = file;
     this.onStamp = onStamp;
     this.numbers = numbers;
@@ -154,37 +161,44 @@ final class EventReader {
   }
 
   private boolean fill() {
-    if (isCutShort) {
-      throw unreadable(CUT_SHORT);
+    if (damage != null && given >= damage.soundBytes()) {
+      throw unreadable(damage.describe());
     }
+    if (flaw != null) {
+      throw unreadable(flaw);
+    }
+    long sound = damage == null ? Long.MAX_VALUE : damage.soundBytes();
     try {
       if (in == null) {
         in = decompressed();
       }
       position = 0;
-      end = Math.max(0, in.read(buffer));
+      end = Math.max(0, in.read(buffer, 0, (int) Math.min(buffer.length, sound - given)));
       given += end;
       return end > 0;
-    } catch (EOFException e) {
-      // The decoder has counted what it put in the buffer before its input ended.
+    } catch (IOException e) {
+      flaw = e instanceof EOFException ? CUT_SHORT : String.valueOf(e.getMessage());
+      // The decoder has counted what it put in the buffer before it failed.
       end = in instanceof GzipCompressorInputStream gzip ? (int) (gzip.getBytesRead() - given) : 0;
       given += end;
       if (end == 0) {
-        throw unreadable(CUT_SHORT);
+        throw unreadable(flaw);
       }
-      isCutShort = true;
       return true;
-    } catch (IOException e) {
-      throw unreadable(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Leaves the stream, which must support marks, where it was. */
+  static boolean isGzip(InputStream source) throws IOException {
+    source.mark(GZIP_MAGIC.length);
+    byte[] start = source.readNBytes(GZIP_MAGIC.length);
+    source.reset();
+    return Arrays.equals(start, GZIP_MAGIC);
   }
 
   /** The JDK's decoder would ignore whatever follows a gzip member and is not another. */
   private InputStream decompressed() throws IOException {
-    source.mark(GZIP_MAGIC.length);
-    boolean gzip = Arrays.equals(source.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
-    source.reset();
-    return gzip
+    return isGzip(source)
         ? GzipCompressorInputStream.builder()
             .setInputStream(source)
             .setDecompressConcatenated(true)

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,48 @@ class InputFilesTest {
       assertThat(batches.next()).hasSize(100);
       assertThatThrownBy(batches::next).hasMessageContaining("cut short");
     }
+  }
+
+  @Test
+  void theCheckFailsIfAPieceIsFromBeforeSince() throws IOException {
+    String full = export("", "AAAA", 2);
+    String second = export("AAAA", "BBBB", 1);
+    String third = export("BBBB", "CCCC", 1);
+    assertThat(checkSince(full, third + second)).isZero();
+    assertThat(checkSince(full, export("AAAA", "AAAA", 0) + second)).isZero();
+    assertThat(checkSince(full, full + second)).isOne();
+    assertThat(checkSince(second, full + second + third)).isOne();
+    assertThat(checkSince(second, export("", "CCCC", 4))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 60})
+  void noFlippedBitOfAGzipFileGivesOutAGarbledEvent(int events) throws IOException {
+    String text = export("", "AAAA", events);
+    List<String> sound = Stream.concat(Stream.of(B), text.lines()).toList();
+    byte[] first = gzip(B + "\n");
+    byte[] whole = join(first, gzip(text));
+    for (int bit = first.length * Byte.SIZE; bit < whole.length * Byte.SIZE; bit++) {
+      byte[] damaged = whole.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      List<String> given = upToFlaw(Files.write(temp.resolve("damaged"), damaged));
+      assertThat(given).as("bit %d", bit).startsWith(B).isSubsetOf(sound);
+    }
+  }
+
+  private static List<String> upToFlaw(Path file) throws IOException {
+    List<InputEvent> events = new ArrayList<>();
+    try (EventBatches batches = new EventBatches(List.of(file), false)) {
+      while (events.addAll(batches.next())) {}
+    } catch (Failure flaw) {
+      assertThat(flaw).hasMessageContaining("line ");
+    }
+    return events.stream().map(event -> new String(event.json(), UTF_8)).toList();
+  }
+
+  private int checkSince(String last, String content) throws IOException {
+    String since = Files.writeString(temp.resolve("last"), last).toString();
+    return Main.commandLine().execute("import", "--check", "--since", since, file(content));
   }
 
   private int check(String content) throws IOException {

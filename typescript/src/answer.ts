@@ -26,7 +26,12 @@ export class Answer {
 
   /** Whether another try would get the same. */
   get isFinal(): boolean {
-    return this.status === 501 || (this.status !== 429 && this.status < 500);
+    return this.status === 501 || (this.status !== 408 && this.status !== 429 && this.status < 500);
+  }
+
+  /** Whether some event of a write is so old that the log must ask its archive, which is down. */
+  get needsArchive(): boolean {
+    return this.status === 503 && this.refusal().message.includes("(needs_archive)");
   }
 
   /** A proxy's refusal does not, and neither does that of a token, which may be in rotation. */

@@ -37,9 +37,11 @@ export class Checks {
     }
   }
 
-  /** One of the gateways that has not failed, or that says now that it is ready again. */
+  /** One of the gateways that has answered since it failed, or that says now that it is ready. */
   async readyAmong(candidates: readonly Gateway[]): Promise<Gateway | undefined> {
     const ready = candidates.map(async (gateway) => {
+      // A shun can run out while the call waits for the next silent gateway.
+      gateway.renewShun();
       if (gateway.isShunned) {
         await this.probe(gateway).wait;
       }

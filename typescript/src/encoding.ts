@@ -3,6 +3,7 @@ import type { Event, Id, PostId } from "./types.js";
 /** An event as one line of a request. */
 export interface Line {
   actor: string;
+  millis: number;
   bytes: Uint8Array<ArrayBuffer>;
 }
 
@@ -38,5 +39,6 @@ export function lineOf(event: Event): Line {
     }
     return ID_FIELDS.has(name) ? digits(value, name) : value;
   });
-  return { actor: digits(event.actor, "actor"), bytes: UTF8.encode(`${json}\n`) };
+  const millis = new Date(event.time).getTime() || 0;
+  return { actor: digits(event.actor, "actor"), millis, bytes: UTF8.encode(`${json}\n`) };
 }

@@ -51,6 +51,13 @@ export class Gateway {
     this.wasAskedBack = false;
   }
 
+  /** Shuns it again if its time has run out, and it has not answered since it failed. */
+  renewShun(): void {
+    if (this.failedAt > -Infinity && !this.isShunned) {
+      this.failed();
+    }
+  }
+
   answered(): void {
     this.failedAt = -Infinity;
   }

@@ -85,19 +85,27 @@ export class Transport {
     return (await this.retry("reads", (gateway) => this.hedged(gateway, ask))).answer;
   }
 
-  /** Sends the first of the lines, and as many more as fit. */
-  async writeFirst(lines: readonly Line[], header: Header): Promise<Written> {
+  /**
+   * Sends the first of the lines, and as many more as fit. Unless it waits for the archive, an
+   * answer that needs the archive ends it too.
+   */
+  async writeFirst(
+    lines: readonly Line[],
+    header: Header,
+    waitsForArchive = true,
+  ): Promise<Written> {
     if (lines[0] && isOversized(lines[0])) {
       return { answer: Answer.oversized(lines[0].bytes.length), sent: 1, savedEarlier: 0 };
     }
     let savedEarlier = 0;
+    const attempt = async (gateway: Gateway) => {
+      const fitting = this.size.fitting(lines);
+      const answer = await this.post(gateway, fitting, header);
+      savedEarlier += answer.isFinal ? 0 : answer.savedAnyway();
+      return { gateway, answer, sent: fitting.length };
+    };
     for (;;) {
-      const { answer, sent } = await this.retry("writes", async (gateway) => {
-        const fitting = this.size.fitting(lines);
-        const answer = await this.post(gateway, fitting, header);
-        savedEarlier += answer.isFinal ? 0 : answer.savedAnyway();
-        return { gateway, answer, sent: fitting.length };
-      });
+      const { answer, sent } = await this.retry("writes", attempt, waitsForArchive);
       if (answer.status !== 413 || sent === 1) {
         return { answer, sent, savedEarlier };
       }
@@ -107,6 +115,7 @@ export class Transport {
   private async retry<R extends Reply>(
     traffic: Traffic,
     attempt: (gateway: Gateway) => Promise<R>,
+    waitsForArchive = true,
   ): Promise<R> {
     const start = performance.now();
     for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
@@ -114,6 +123,7 @@ export class Transport {
       const troubles: string[] = [];
       let waitMs = pause;
       let untrusted = 0;
+      let needsArchive: R | undefined;
       const round = new Round(inOrder(this.gateways, traffic, this.turns[traffic]++), this.checks);
       for await (const gateway of round) {
         try {
@@ -127,6 +137,10 @@ export class Transport {
           waitMs = Math.max(waitMs, 1000 * reply.answer.seconds("Retry-After"));
           if (refusal.status === 429) {
             break; // The cluster asks for less load, and another gateway would only add to it.
+          }
+          if (!waitsForArchive && reply.answer.needsArchive) {
+            needsArchive = reply;
+            round.leaveSideOf(gateway);
           }
           if (reply.answer.headers.has("Feedshift-Ready")) {
             gateway.answered();
@@ -143,6 +157,9 @@ export class Transport {
           untrusted += /CERT|UNABLE_TO_VERIFY/.test(`${cause.code}`) ? 1 : 0;
         }
         gateway.failed();
+      }
+      if (needsArchive) {
+        return needsArchive;
       }
       // Waiting does not mend a certificate, but one bad gateway must not hide the others.
       if (untrusted === this.gateways.length) {
@@ -214,6 +231,8 @@ export class Transport {
         this.size.saved(body.length, performance.now() - start);
       } else if (answer.status === 413 && lines.length > 1) {
         this.size.wasTooLarge(body.length);
+      } else if (answer.status === 408) {
+        this.size.timedOut(body.length);
       }
       return answer;
     } catch (error) {

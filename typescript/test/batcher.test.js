@@ -157,3 +157,35 @@ test("an actor whom the batcher has forgotten is told of a loss once", () => {
   model.write(0, ["0"]);
   assert.equal(model.read("0"), false);
 });
+
+const NEEDS_ARCHIVE = { status: 503, json: { detail: "not confirmed (needs_archive)" } };
+const CONTINUED = { headers: { "Feedshift-Chains": "continued" } };
+const fresh = (actor) => ({ ...follow(actor, 2), time: Date.now() });
+const hasOld = ({ events }) => events.some(({ time }) => time === 0);
+
+test("an event that needs the archive holds up only its own actor", async () => {
+  let isDown = true;
+  const { client, seen } = scripted(
+    (request) => (isDown && hasOld(request) ? NEEDS_ARCHIVE : CONTINUED),
+    { retryForMs: 10_000 },
+  );
+  const batcher = client.batcher();
+  const old = batcher.add(follow(1));
+  await batcher.add(fresh(2));
+  const behind = batcher.add(fresh(1));
+  await batcher.add(fresh(3));
+  const names = ({ events }) => events.map(({ actor, id }) => `${actor}:${id}`);
+  assert.ok(!seen.flatMap(names).includes("1:2"));
+  isDown = false;
+  await batcher.flush();
+  assert.deepEqual(names(seen.at(-1)), ["1:1", "1:2"]);
+  assert.deepEqual([await old, await behind], Array(2).fill(`after-${seen.length}`));
+});
+
+test("it fails alone if the archive stays down", async () => {
+  const script = (request) => (hasOld(request) ? NEEDS_ARCHIVE : CONTINUED);
+  const batcher = scripted(script, { retryForMs: 200 }).client.batcher();
+  const old = assert.rejects(batcher.add(follow(1)), { name: "UnavailableError" });
+  await batcher.add(fresh(2));
+  await Promise.all([old, batcher.add(fresh(1))]);
+});

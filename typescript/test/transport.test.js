@@ -150,3 +150,25 @@ for (const [length, reply] of [
     await assert.rejects(client.session().saveAll(events), { status: 413, positions: [1] });
   });
 }
+
+test("a failover tries each silent gateway once", async (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const { client, hosts } = scripted(({ url }) => {
+    if (url.host !== "z") {
+      now += 10_001;
+      throw new Error("no answer");
+    }
+  }, TWO_SIDES);
+  await client.session().save(follow(1));
+  await client.session().save(follow(2));
+  assert.equal(hosts(), "abzz");
+});
+
+test("a proxy's timeout is repeated in smaller requests", async () => {
+  const { client, seen } = scripted((_, number) =>
+    number === 1 ? { status: 408, text: "<h1>Too slow</h1>" } : {},
+  );
+  assert.equal((await client.session().saveAll(times(1000, follow))).saved, 1000);
+  assert.ok(seen.length > 2);
+});

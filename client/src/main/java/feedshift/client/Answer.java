@@ -90,7 +90,7 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
 
   /** Whether another try would get the same. A view that is off, or being built, gives 501. */
   boolean isFinal() {
-    return (status < 500 && status != 429) || status == 501;
+    return (status < 500 && status != 408 && status != 429) || status == 501;
   }
 
   /** A proxy's refusal does not, and neither does that of a token, which may be in rotation. */
@@ -102,6 +102,11 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
   /** Whether the gateway has refused only this call, and serves others. */
   boolean isFromReadyGateway() {
     return headers.firstValue("Feedshift-Ready").isPresent();
+  }
+
+  /** Whether some event of a write is so old that the log must ask its archive, which is down. */
+  boolean needsArchive() {
+    return status == 503 && problem().path("detail").asString("").contains("(needs_archive)");
   }
 
   Duration retryAfter() {

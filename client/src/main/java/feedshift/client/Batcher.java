@@ -6,27 +6,49 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers events from many threads into few requests, in the order they were added. One request is
  * in flight, and the next takes all that came meanwhile, so a lone event is never held back.
  */
 public final class Batcher implements AutoCloseable {
-  private record Pending(Event event, CompletableFuture<String> outcome) {}
+  /**
+   * An event that lacks its outcome.
+   *
+   * @param failure what it met while it was set aside, which only the sender may tell its callbacks
+   */
+  record Pending(Event event, CompletableFuture<String> outcome, @Nullable Throwable failure) {
+    private boolean passOnFailure() {
+      if (failure != null) {
+        outcome.completeExceptionally(failure);
+      }
+      return failure != null;
+    }
+  }
 
   private final Transport transport;
   private final Chains chains;
   private final Thread sender = new Thread(this::run, "feedshift-batcher");
   private final List<Pending> queue = new ArrayList<>();
+  private final boolean waitsForArchive;
+  private final SetAside aside = new SetAside();
+  private @Nullable Batcher patient;
   private boolean closed;
 
-  private Batcher(Transport transport) {
+  private Batcher(Transport transport, RefusedTokens refused, boolean waitsForArchive) {
     this.transport = transport;
-    chains = new Chains(transport.refused());
+    this.waitsForArchive = waitsForArchive;
+    chains = new Chains(refused);
   }
 
   static Batcher start(Transport transport) {
-    Batcher batcher = new Batcher(transport);
+    return start(transport, transport.refused(), false);
+  }
+
+  private static Batcher start(
+      Transport transport, RefusedTokens refused, boolean waitsForArchive) {
+    Batcher batcher = new Batcher(transport, refused, waitsForArchive);
     batcher.sender.setDaemon(true);
     batcher.sender.start();
     return batcher;
@@ -40,13 +62,17 @@ public final class Batcher implements AutoCloseable {
    */
   public synchronized CompletableFuture<String> add(Event event) throws InterruptedException {
     // Only the sender makes room, so its own callbacks cannot wait for any.
-    while (!closed && queue.size() >= WriteSize.MAX_EVENTS && !isSender()) {
+    while (!closed && queue.size() + aside.size() >= WriteSize.MAX_EVENTS && !isSender()) {
       wait();
     }
     if (closed && !isSender()) {
       throw new IllegalStateException("the batcher is closed");
     }
-    Pending pending = new Pending(Objects.requireNonNull(event), new CompletableFuture<>());
+    return enqueue(Objects.requireNonNull(event));
+  }
+
+  private synchronized CompletableFuture<String> enqueue(Event event) {
+    Pending pending = new Pending(event, new CompletableFuture<>(), null);
     queue.add(pending);
     notifyAll();
     return pending.outcome();
@@ -76,35 +102,52 @@ public final class Batcher implements AutoCloseable {
   }
 
   private void run() {
-    for (List<Pending> batch = take(); !batch.isEmpty(); batch = take()) {
+    for (List<Pending> batch = take(); batch != null; batch = take()) {
+      batch.removeIf(Pending::passOnFailure);
       while (!batch.isEmpty()) {
         send(batch);
       }
     }
+    if (patient != null) {
+      patient.close();
+    }
   }
 
-  /** One request's worth, or nothing once the batcher is closed and drained. */
-  private synchronized List<Pending> take() {
-    while (queue.isEmpty() && !closed) {
+  /**
+   * The queued events, or null once the batcher is closed and drained. They may need many requests,
+   * and in an outage they all fail with the first.
+   */
+  private synchronized @Nullable List<Pending> take() {
+    while (queue.isEmpty()) {
+      if (closed && aside.size() == 0) {
+        return null;
+      }
       try {
         wait();
       } catch (InterruptedException e) {
         closed = true;
       }
     }
-    List<Pending> head = queue.subList(0, transport.fitting(events(queue)));
+    List<Pending> head = queue.subList(0, Math.min(queue.size(), WriteSize.MAX_EVENTS));
     List<Pending> batch = new ArrayList<>(head);
     head.clear();
+    batch.removeIf(aside::holdsBack);
     notifyAll();
     return batch;
   }
 
-  /** Removes from the batch whatever gets its outcome. */
+  /** Removes from the batch whatever gets its outcome or is set aside. */
   private void send(List<Pending> batch) {
+    List<Pending> concerned = batch;
     try {
       Transport.Outcome outcome =
-          transport.writeFirst(events(batch), Chains.HEADER, chains.heads());
+          transport.writeFirst(events(batch), Chains.HEADER, chains.heads(), waitsForArchive);
+      if (outcome.answer().needsArchive()) {
+        setAside(batch, outcome.events());
+        return;
+      }
       List<Pending> sent = batch.subList(0, outcome.events());
+      concerned = sent;
       for (int position : outcome.answer().receipt(0).conflicts()) {
         sent.get(position).outcome().completeExceptionally(Session.conflict());
       }
@@ -114,12 +157,42 @@ public final class Batcher implements AutoCloseable {
       sent.clear();
     } catch (RuntimeException | Error e) {
       // If this thread ended, every later future would wait for ever.
-      if (e instanceof RefusedException refusal && dropInvalid(batch, refusal)) {
+      if (e instanceof RefusedException refusal && dropInvalid(concerned, refusal)) {
         return;
       }
-      batch.forEach(pending -> pending.outcome().completeExceptionally(e));
-      batch.clear();
+      concerned.forEach(pending -> pending.outcome().completeExceptionally(e));
+      concerned.clear();
     }
+  }
+
+  /**
+   * Hands the oldest events to a second batcher, which waits for the archive in this one's place.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // each failure goes on to its event's future
+  private synchronized void setAside(List<Pending> batch, int sent) {
+    if (patient == null) {
+      patient = start(transport, new RefusedTokens(), true);
+    }
+    for (List<Pending> ofActor : aside.takeOldest(batch, sent)) {
+      List<CompletableFuture<String>> tries =
+          events(ofActor).stream().map(patient::enqueue).toList();
+      CompletableFuture.allOf(tries.toArray(CompletableFuture<?>[]::new))
+          .whenComplete((none, failure) -> takeBack(ofActor.get(0).event().actor(), tries));
+    }
+  }
+
+  /**
+   * Queues an actor's events again. Those that the second batcher has saved are sent once more,
+   * since only this batcher's tokens include the actor's earlier events.
+   */
+  private synchronized void takeBack(long actor, List<CompletableFuture<String>> tries) {
+    List<Pending> held = aside.release(actor);
+    for (int i = 0; i < tries.size(); i++) {
+      Throwable failure = tries.get(i).handle((token, thrown) -> thrown).join();
+      held.set(i, new Pending(held.get(i).event(), held.get(i).outcome(), failure));
+    }
+    queue.addAll(0, held);
+    notifyAll();
   }
 
   /** Fails the events that the refusal names, and says whether there were any. */

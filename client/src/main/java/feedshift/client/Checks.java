@@ -50,8 +50,10 @@ final class Checks {
     gateways.dueBack().forEach(this::probe);
   }
 
-  /** One of the gateways that has not failed, or that says now that it is ready again. */
+  /** One of the gateways that has answered since it failed, or that says now that it is ready. */
   synchronized Optional<URI> readyAmong(List<URI> candidates) throws InterruptedException {
+    // A shun can run out while the call waits for the next silent gateway.
+    candidates.forEach(gateways::renewShun);
     List<Probe> asked = candidates.stream().filter(gateways::isShunned).map(this::probe).toList();
     while (true) {
       Optional<URI> ready = candidates.stream().filter(it -> !gateways.isShunned(it)).findFirst();

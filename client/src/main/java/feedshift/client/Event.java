@@ -9,10 +9,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** Something that a user did, as in {@code Event.of(actor, id, time).like(post)}. Immutable. */
 public final class Event {
   private final long actor;
+  private final long millis;
   private final byte[] json;
 
   private Event(ObjectNode fields) {
     actor = fields.path("actor").asLong();
+    millis = fields.path("time").asLong();
     json = Answer.JSON.writeValueAsBytes(fields);
   }
 
@@ -26,6 +28,10 @@ public final class Event {
 
   long actor() {
     return actor;
+  }
+
+  long millis() {
+    return millis;
   }
 
   byte[] json() {

@@ -143,6 +143,13 @@ final class Gateways {
     tell(gateway, (balancer, number) -> balancer.setDown(number, true));
   }
 
+  /** Shuns a gateway again if its time has run out, and it has not answered since it failed. */
+  void renewShun(URI gateway) {
+    if (failedAtNanos.containsKey(gateway) && !isShunned(gateway)) {
+      failed(gateway);
+    }
+  }
+
   void answered(URI gateway) {
     if (failedAtNanos.remove(gateway) != null) {
       tell(gateway, (balancer, number) -> balancer.setDown(number, false));

@@ -66,7 +66,7 @@ final class Transport {
   }
 
   Answer read(String path, String session, long viewer) {
-    Answer answer = send(path, List.of(), SESSION_HEADER, session).answer();
+    Answer answer = send(path, List.of(), SESSION_HEADER, session, true).answer();
     if (answer.status() == 409) {
       refused.add(session, viewer);
     }
@@ -75,25 +75,26 @@ final class Transport {
 
   /** Sends the first of the events, and as many more as fit. An empty header is left out. */
   Outcome writeFirst(List<Event> events, String header, String value) {
+    return writeFirst(events, header, value, true);
+  }
+
+  /** Unless it waits for the archive, an answer that {@link Answer#needsArchive} ends it too. */
+  Outcome writeFirst(List<Event> events, String header, String value, boolean waitsForArchive) {
     if (WriteSize.isOversized(events.get(0))) {
       return new Outcome(Answer.oversized(events.get(0).json().length), 1, 0);
     }
     int savedEarlier = 0;
     Outcome outcome;
     do {
-      outcome = send(EVENTS_PATH, events, header, value);
+      outcome = send(EVENTS_PATH, events, header, value, waitsForArchive);
       savedEarlier += outcome.savedEarlier();
     } while (outcome.answer().status() == 413 && outcome.events() > 1);
     return new Outcome(outcome.answer(), outcome.events(), savedEarlier);
   }
 
-  /** How many of the first events a request would take now. */
-  int fitting(List<Event> events) {
-    return size.fitting(events);
-  }
-
   /** A GET, or a POST if there are events. */
-  private Outcome send(String path, List<Event> events, String header, String value) {
+  private Outcome send(
+      String path, List<Event> events, String header, String value, boolean waitsForArchive) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -105,14 +106,15 @@ final class Transport {
       request.header("Content-Type", "application/x-ndjson");
     }
     try {
-      return retry(request, path, events);
+      return retry(request, path, events, waitsForArchive);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UnavailableException("interrupted while waiting for a gateway");
     }
   }
 
-  private Outcome retry(HttpRequest.Builder request, String path, List<Event> events)
+  private Outcome retry(
+      HttpRequest.Builder request, String path, List<Event> events, boolean waitsForArchive)
       throws InterruptedException {
     boolean isRead = events.isEmpty();
     int savedEarlier = 0;
@@ -121,6 +123,7 @@ final class Transport {
       List<String> troubles = new ArrayList<>();
       long waitMillis = pause;
       int untrusted = 0;
+      Outcome needsArchive = null;
       checks.beginDue();
       Round round = new Round(gateways, checks, isRead ? Traffic.READS : Traffic.WRITES);
       for (URI gateway = round.next(); gateway != null; gateway = round.next()) {
@@ -137,6 +140,10 @@ final class Transport {
           waitMillis = Math.max(waitMillis, answer.retryAfter().toMillis());
           if (answer.status() == 429) {
             break; // the cluster asks for less load, and another gateway would only add to it
+          }
+          if (!waitsForArchive && answer.needsArchive()) {
+            needsArchive = new Outcome(answer, sent.size(), savedEarlier);
+            round.leaveSideOf(gateway);
           }
           if (answer.isFromReadyGateway()) {
             gateways.answered(gateway);
@@ -157,6 +164,9 @@ final class Transport {
           troubles.add(gateway + ": no answer in " + attemptTimeout.toMillis() + " ms");
         }
         gateways.failed(gateway);
+      }
+      if (needsArchive != null) {
+        return needsArchive;
       }
       // Waiting does not mend a certificate, but one bad gateway must not hide the others.
       if (untrusted == round.size()) {
@@ -235,6 +245,8 @@ final class Transport {
         size.saved(lines.length, Duration.ofNanos(System.nanoTime() - start));
       } else if (answer.status() == 413 && events.size() > 1) {
         size.wasTooLarge(lines.length);
+      } else if (answer.status() == 408) {
+        size.timedOut(lines.length);
       }
       return answer;
     } catch (TimeoutException e) {

@@ -3,6 +3,7 @@ package feedshift.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,6 +47,25 @@ class FallbackTest {
       assertThat(far.seen).isEmpty();
       session.save(EVENT);
       assertThat(far.seen).hasSize(1);
+    }
+  }
+
+  @Test
+  void afterOneTryOfEachSilentGateway() throws IOException {
+    Integer[] silence = {ScriptedGateway.STALL, ScriptedGateway.STALL};
+    try (var first = new ScriptedGateway(silence);
+        var second = new ScriptedGateway(silence);
+        var third = new ScriptedGateway(silence);
+        var far = new ScriptedGateway()) {
+      Session session =
+          Feedshift.builder(List.of(first.url(), second.url(), third.url()), "token")
+              .fallbacks(List.of(far.url()))
+              .attemptTimeout(Duration.ofMillis(5100))
+              .build()
+              .session();
+      session.save(EVENT);
+      session.save(EVENT);
+      assertThat(List.of(first, second, third)).map(it -> it.seen.size()).containsOnly(1);
     }
   }
 

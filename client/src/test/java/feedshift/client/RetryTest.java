@@ -48,6 +48,16 @@ class RetryTest {
   }
 
   @Test
+  void aProxysTimeoutIsRepeatedInSmallerRequests() throws IOException {
+    List<Event> events =
+        LongStream.range(0, 1000).mapToObj(id -> Event.of(1, id, Instant.EPOCH).follow(3)).toList();
+    try (var proxy = new ScriptedGateway(408)) {
+      assertThat(client(proxy).build().session().save(events).saved()).isEqualTo(1000);
+      assertThat(proxy.seen).hasSizeGreaterThan(2);
+    }
+  }
+
+  @Test
   void doesNotRepeatARefusal() throws IOException {
     try (var gateway = new ScriptedGateway(401)) {
       assertThatThrownBy(() -> client(gateway).build().session().save(EVENT))

@@ -39,6 +39,9 @@ final class ScriptedGateway implements AutoCloseable {
   /** A longer body never arrives. */
   volatile int longestBody = Integer.MAX_VALUE;
 
+  /** A request that holds this text needs the archive, which is down. */
+  volatile @Nullable String archived;
+
   final Queue<Integer> statuses;
   private final HttpServer server;
 
@@ -78,6 +81,11 @@ final class ScriptedGateway implements AutoCloseable {
             exchange.getRequestURI().getPath(),
             exchange.getRequestHeaders().getFirst("Feedshift-Chains")));
     int status = statuses.isEmpty() ? 200 : statuses.remove();
+    String old = archived;
+    if (old != null && body.contains(old)) {
+      status = 503;
+      problems.add("{\"detail\":\"log partition 0 did not confirm the write (needs_archive)\"}");
+    }
     if (status == STALL) {
       exchange.sendResponseHeaders(200, 100);
       exchange.getResponseBody().flush();

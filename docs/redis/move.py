@@ -154,7 +154,7 @@ def is_saved(events: list[Event]) -> bool:
     except urllib.error.HTTPError as refusal:
         if refusal.code == 413 and len(events) > 1:
             return is_saved(events[: len(events) // 2]) and is_saved(events[len(events) // 2 :])
-        if refusal.code != 429 and 400 <= refusal.code < 500:
+        if refusal.code not in (408, 429) and 400 <= refusal.code < 500:
             sys.exit(f"Feedshift refused the oldest changes in {OUTBOX}, which stay there: {refusal.read().decode()}")
         print(f"trying again after status {refusal.code}", file=sys.stderr)
     except (OSError, http.client.HTTPException) as trouble:
@@ -173,6 +173,8 @@ def confirmed(body: bytes) -> int:
 
 def begin() -> None:
     db.set(STAGE, "copying", nx=True)
+    if db.get(STAGE) != "copying":
+        sys.exit(f"this move has ended. To begin another, to a new and empty cluster, first stop the relay and delete {STAGE} and {OUTBOX}")
 
 
 def end() -> None:

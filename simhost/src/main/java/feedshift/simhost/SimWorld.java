@@ -97,6 +97,9 @@ public final class SimWorld {
 
   private boolean isInNode;
 
+  /** The script that has the turn, if any. */
+  private @Nullable Script script;
+
   public SimWorld(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
@@ -289,6 +292,13 @@ public final class SimWorld {
     agenda.add(nanoTime() + delay.toNanos(), null, step);
   }
 
+  /** Begins steps that may themselves wait, as with {@link #runFor}, beside the caller's. */
+  public Script fork(Runnable steps) {
+    Script forked = new Script(this);
+    forked.start(steps);
+    return forked;
+  }
+
   public void runFor(Duration time) {
     tryRunUntil(() -> false, time);
   }
@@ -303,6 +313,9 @@ public final class SimWorld {
   /** Like {@link #runUntil}, but returns whether the condition came to hold. */
   public boolean tryRunUntil(BooleanSupplier condition, Duration limit) {
     long end = nanoTime() + limit.toNanos();
+    if (script != null) {
+      return script.await(condition, end);
+    }
     while (!condition.getAsBoolean()) {
       Agenda.Item item = agenda.advance(end);
       if (item == null) {
@@ -328,6 +341,10 @@ public final class SimWorld {
       throw (Refused) outcome.exceptionNow();
     }
     return outcome.resultNow();
+  }
+
+  void setScript(@Nullable Script script) {
+    this.script = script;
   }
 
   boolean isStalled() {

@@ -28,7 +28,14 @@ record Disks(Cluster cluster, List<SimDisk.Snapshot> byNode) {
     cluster.diary.note(
         "put back the disks of " + Arrays.stream(nodes).mapToObj(cluster::name).toList());
     cluster.kill(nodes);
-    Arrays.stream(nodes).forEach(node -> cluster.world.disk(node).restore(byNode.get(node)));
+    restore(nodes);
     cluster.start(nodes);
+  }
+
+  /** A node that was added after the copy keeps its disk. */
+  void restore(int... nodes) {
+    Arrays.stream(nodes)
+        .filter(node -> node < byNode.size())
+        .forEach(node -> cluster.world.disk(node).restore(byNode.get(node)));
   }
 }

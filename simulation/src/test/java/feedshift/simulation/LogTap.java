@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /** Hands each thread's log lines to the run on that thread. */
 public final class LogTap extends UnsynchronizedAppenderBase<ILoggingEvent> {
-  private static final ThreadLocal<Consumer<ILoggingEvent>> LISTENER = new ThreadLocal<>();
+  private static final ThreadLocal<Consumer<ILoggingEvent>> LISTENER =
+      new InheritableThreadLocal<>();
 
   static {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();

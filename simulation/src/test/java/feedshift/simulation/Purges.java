@@ -35,9 +35,13 @@ final class Purges {
   private final App app;
   private final SplittableRandom random;
   private final List<List<String>> writes = new ArrayList<>();
-  private final Set<Integer> deleted = new TreeSet<>();
+
+  /** When each mark's delete was acknowledged, by the diary's clock. */
+  private final Map<Integer, Long> deleted = new TreeMap<>();
+
   private final List<Promise> promises = new ArrayList<>();
   private boolean isRunning;
+  private boolean ordersAtRandom;
 
   Purges(Cluster cluster) {
     this.cluster = cluster;
@@ -50,8 +54,26 @@ final class Purges {
   }
 
   void start() {
+    orderAtRandom();
+    startWriting();
+  }
+
+  void startWriting() {
     isRunning = true;
     next();
+  }
+
+  void orderAtRandom() {
+    ordersAtRandom = true;
+  }
+
+  void stopOrdering() {
+    ordersAtRandom = false;
+  }
+
+  /** The writes since then may be on a lost data center alone, so no purge need cover them. */
+  void doubtSince(long nanos) {
+    deleted.values().removeIf(time -> time >= nanos);
   }
 
   void stop() {
@@ -65,6 +87,12 @@ final class Purges {
       purge(cluster, app, dc);
       requireGone(dc, _ -> true);
     }
+  }
+
+  void purgeAndSearch(Dc dc) {
+    Set<Integer> marks = Set.copyOf(deleted.keySet());
+    purge(cluster, app, dc);
+    requireGone(dc, marks::contains);
   }
 
   /** Orders a purge, and waits until it is done. */
@@ -117,12 +145,18 @@ final class Purges {
       return;
     }
     Dc dc = random.nextInt(3) == 0 ? Dc.WEST : Dc.EAST;
-    switch (random.nextInt(24)) {
+    if (cluster.absences.isInService(dc)) {
+      act(dc);
+    }
+    cluster.world.after(Duration.ofMillis(random.nextInt(150)), this::next);
+  }
+
+  private void act(Dc dc) {
+    switch (random.nextInt(ordersAtRandom ? 0 : 1, 24)) {
       case 0 -> order(dc);
       case 1, 2, 3, 4, 5, 6, 7, 8 -> write(dc);
       default -> cluster.send(app.gateway(dc), STATUS, status -> check(dc, status));
     }
-    cluster.world.after(Duration.ofMillis(random.nextInt(150)), this::next);
   }
 
   /** The delete follows a little later, so that the texts reach files that it is not in. */
@@ -140,9 +174,9 @@ final class Purges {
         events.subList(0, 2),
         () ->
             save(
-                random.nextBoolean() ? dc : dc.other(),
+                cluster.orEast(random.nextBoolean() ? dc : dc.other()),
                 events.subList(2, 3),
-                () -> deleted.add(mark)));
+                () -> deleted.put(mark, cluster.diary.nanos())));
   }
 
   private void save(Dc dc, List<String> events, Runnable onSaved) {
@@ -150,15 +184,20 @@ final class Purges {
         app.gateway(dc),
         App.write(events),
         reply -> {
-          if (reply.status() == 200 && isRunning) {
+          if (reply.status() == 200 && isRunning && cluster.absences.isInService(dc)) {
             onSaved.run();
           }
         });
   }
 
-  private void order(Dc dc) {
+  boolean hasOrdered(Dc dc) {
+    return promises.stream().anyMatch(promise -> promise.dc == dc);
+  }
+
+  /** Sends the order once, whatever becomes of it. */
+  void order(Dc dc) {
     cluster.diary.note(dc + ": purge");
-    Set<Integer> marks = Set.copyOf(deleted);
+    Set<Integer> marks = Set.copyOf(deleted.keySet());
     cluster.send(
         app.gateway(dc),
         START,
@@ -176,7 +215,7 @@ final class Purges {
   }
 
   private void check(Dc dc, Http.Reply status) {
-    if (!isRunning || !isDone(status)) {
+    if (!isRunning || !isDone(status) || !cluster.absences.isInService(dc)) {
       return;
     }
     for (Promise promise : promises.reversed()) {
@@ -184,7 +223,7 @@ final class Purges {
           && promise.number <= status.json().required("number").asLong()
           && promise.events <= status.json().required("events").asLong()) {
         cluster.diary.count("searches among faults", 1);
-        requireGone(dc, promise.marks::contains);
+        requireGone(dc, mark -> promise.marks.contains(mark) && deleted.containsKey(mark));
         return;
       }
     }

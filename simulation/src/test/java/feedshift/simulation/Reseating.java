@@ -92,7 +92,7 @@ final class Reseating {
         Duration.ofMillis(random.nextInt(1500)),
         () -> {
           if (isRunning && times > 0) {
-            Dc dc = random.nextInt(3) == 0 ? Dc.WEST : Dc.EAST;
+            Dc dc = cluster.orEast(random.nextInt(3) == 0 ? Dc.WEST : Dc.EAST);
             List<Integer> nodes =
                 new ArrayList<>(IntStream.of(cluster.nodes(dc, Role.LOG)).boxed().toList());
             Collections.shuffle(nodes, random);
@@ -135,12 +135,12 @@ final class Reseating {
 
   private List<String> unfinished() {
     List<String> left = new ArrayList<>();
-    for (int node : cluster.all()) {
+    for (int node : cluster.absences.nodesInService().toArray()) {
       if (!cluster.world.isUp(node)) {
         continue;
       }
       LogSeats seats = cluster.files.layoutOf(node).logSeats();
-      for (Dc dc : Dc.values()) {
+      for (Dc dc : cluster.absences.inService()) {
         IntStream.range(0, cluster.layout.partitions())
             .mapToObj(partition -> seats.next(dc, partition))
             .filter(Objects::nonNull)
@@ -151,7 +151,11 @@ final class Reseating {
       }
     }
     if (left.isEmpty()) {
-      IntStream.of(cluster.all()).filter(cluster.world::isUp).forEach(node -> tidy(node, left));
+      cluster
+          .absences
+          .nodesInService()
+          .filter(cluster.world::isUp)
+          .forEach(node -> tidy(node, left));
     }
     return left;
   }

@@ -38,7 +38,7 @@ final class Resharding {
       ClusterConfig config, Shape shape, Sharding sharding, int nodesPerDc) {
     List<ClusterConfig.Node> nodes = new ArrayList<>(config.nodes());
     List<String> names = new ArrayList<>();
-    for (Dc dc : Dc.values()) {
+    for (Dc dc : config.dcs()) {
       for (int i = 0; i < nodesPerDc; i++) {
         nodes.add(shape.node(dc, 100 * (config.reshards().size() + 1) + i, Role.ROW));
         names.add(nodes.getLast().name());

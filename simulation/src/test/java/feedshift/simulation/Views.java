@@ -25,7 +25,7 @@ final class Views {
   }
 
   static boolean areIn(long seed) {
-    return Math.abs(seed) >= FIRST_SEED;
+    return Math.abs(seed) >= FIRST_SEED && !Overlap.isOf(seed);
   }
 
   /** Sends each command once within a few seconds, whatever becomes of it. */

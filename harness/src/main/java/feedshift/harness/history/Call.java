@@ -34,6 +34,7 @@ public record Call(
   public static final List<String> DATA_CENTERS = List.of("east", "west");
   public static final String STATUS_PATH = "/v1/admin/migration";
   public static final String EXPORT_PATH = "/v1/admin/export";
+  static final String PAST_HOT_SETS = "gather=unbatched";
   static final String SESSION_HEADER = "feedshift-session";
 
   public Call(
@@ -63,8 +64,17 @@ public record Call(
     return path.startsWith(EXPORT_PATH);
   }
 
+  boolean isStatus() {
+    return path.startsWith(STATUS_PATH);
+  }
+
+  /** Such a page is gathered from the stores key by key, whatever a hot set holds. */
+  boolean passesHotSets() {
+    return path.contains(PAST_HOT_SETS);
+  }
+
   public boolean needsAdminToken() {
-    return path.startsWith("/v1/admin");
+    return path.startsWith("/v1/admin") || passesHotSets();
   }
 
   Call inSession(long user, String token) {

@@ -14,7 +14,7 @@ public final class Checker {
   private static final long LONGEST_READ = Exchange.SECOND;
 
   /** A final read's question, without the cursor's spelling. */
-  private record Question(String resource, Place top) {}
+  private record Question(String resource, Place top, boolean passesHotSets) {}
 
   private final History history;
   private final Scoreboard score = new Scoreboard();
@@ -22,7 +22,7 @@ public final class Checker {
   private final CatchUps catchUps;
   private final WriteCheck writes;
   private final EpochCheck epochs = new EpochCheck(score);
-  private final ViewReads views = new ViewReads(score);
+  private final ViewReads views;
   private final RefreshCheck refreshes;
   private final StateCheck states;
   private final ExportCheck exports;
@@ -38,6 +38,7 @@ public final class Checker {
         .filter(exchange -> exchange.call().isWrite())
         .sorted(Comparator.comparingLong(Exchange::start))
         .forEach(writes::enter);
+    views = new ViewReads(history.faults(), score);
     catchUps = new CatchUps(history);
     ledger.close(catchUps);
     refreshes = new RefreshCheck(ledger, catchUps, score);
@@ -109,7 +110,7 @@ public final class Checker {
         states.sessionOf(exchange).addAll(writes.savedBy(exchange));
       } else if (call.isExport()) {
         exports.check(exchange);
-      } else if (call.needsAdminToken()) {
+      } else if (call.isStatus()) {
         epochs.checkStatus(exchange);
       } else if (!views.isRefused(exchange)
           && (exchange.reply().status() != 410 || !refreshes.mayBeToldToReload(exchange))) {
@@ -171,7 +172,10 @@ public final class Checker {
 
   private void match(Read read, Place top) {
     Question question =
-        new Question(read.isPage ? read.resource : read.exchange.call().path(), top);
+        new Question(
+            read.isPage ? read.resource : read.exchange.call().path(),
+            top,
+            read.exchange.call().passesHotSets());
     Exchange other = unmatched.get(question);
     if (other == null || other.dc() == read.exchange.dc()) {
       unmatched.put(question, read.exchange);

@@ -55,7 +55,7 @@ final class EpochCheck {
     }
     TreeMap<Long, Long> seen =
         epochs.computeIfAbsent(
-            new Watcher(exchange.gateway(), shard, !exchange.call().needsAdminToken()),
+            new Watcher(exchange.gateway(), shard, !exchange.call().isStatus()),
             _ -> new TreeMap<>());
     Map.Entry<Long, Long> earlier = seen.lowerEntry(exchange.start());
     if (earlier != null && earlier.getValue() > epoch) {

@@ -56,7 +56,12 @@ public record Fault(
      * The moment, within such an outage, at which a side that has served again is refilled. Its
      * last answers hold, but their sessions may be told of a loss.
      */
-    REFILL
+    REFILL,
+    /**
+     * The moment at which a side is refilled from its own logs. All its answers hold, but any
+     * earlier session may be told of a loss, and its exports start over.
+     */
+    LONE_REFILL
   }
 
   private static final long CATCH_UP = 10 * Exchange.SECOND;
@@ -67,7 +72,7 @@ public record Fault(
   }
 
   /** When the data centers have to agree again: ten seconds for each minute apart. */
-  long caughtUp() {
+  public long caughtUp() {
     return end + CATCH_UP * Math.max(1, Math.ceilDiv(end - start, 60 * Exchange.SECOND));
   }
 

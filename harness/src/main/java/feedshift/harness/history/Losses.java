@@ -1,6 +1,7 @@
 package feedshift.harness.history;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the loss of a data center's disks does to the promises. Its last answers are void, since
@@ -31,13 +32,20 @@ public final class Losses {
             .filter(
                 fault -> fault.reach() == Fault.Reach.LOSS || fault.reach() == Fault.Reach.REFILL)
             .toList();
+    List<Fault> loneRefills =
+        history.faults().stream()
+            .filter(fault -> fault.reach() == Fault.Reach.LONE_REFILL)
+            .toList();
+    List<Fault> newLogs = Stream.concat(losses.stream(), loneRefills.stream()).toList();
     List<Exchange> doubtful =
         history.exchanges().stream()
-            .filter(exchange -> ends.stream().anyMatch(end -> isVoidedBy(end, exchange)))
+            .filter(exchange ->
+                ends.stream().anyMatch(end -> isVoidedBy(end, exchange))
+                    || loneRefills.stream().anyMatch(refill -> exchange.start() <= refill.end()))
             .toList();
     return new History(
         history.exchanges().stream()
-            .filter(exchange -> !isExplained(exchange, losses, doubtful))
+            .filter(exchange -> !isExplained(exchange, newLogs, doubtful))
             .map(exchange ->
                 losses.stream().anyMatch(loss -> isVoidedBy(loss, exchange))
                     ? new Exchange(
@@ -71,18 +79,18 @@ public final class Losses {
         && exchange.start() <= loss.end();
   }
 
-  private static boolean isVoidedBy(Fault loss, Exchange exchange) {
+  public static boolean isVoidedBy(Fault loss, Exchange exchange) {
     return mayBeVoidedBy(loss, exchange) && !exchange.reply().isUnknown();
   }
 
   /** A session that had a doubtful answer may be told so, and an export may have to start over. */
   private static boolean isExplained(
-      Exchange exchange, List<Fault> losses, List<Exchange> doubtful) {
+      Exchange exchange, List<Fault> newLogs, List<Exchange> doubtful) {
     Call call = exchange.call();
     if (call.isExport()) {
       return exchange.reply().status() == 400
           && call.path().contains(ExportCheck.SINCE)
-          && losses.stream().anyMatch(loss -> loss.hits(exchange) && loss.end() < exchange.end());
+          && newLogs.stream().anyMatch(loss -> loss.hits(exchange) && loss.end() < exchange.end());
     }
     return exchange.reply().status() == 409
         && !call.isWrite()

@@ -17,14 +17,17 @@ final class ViewReads {
   private static final Pattern NEEDS_LIKES = Pattern.compile(".*(/likers|" + INCLUDE_LIKES + ").*");
   private static final Pattern NEEDS_GRAPH = Pattern.compile(".*/(followers|following|totals).*");
 
-  private record Served(int dc, String view) {}
+  /** A side that is filled from its own logs starts without views. */
+  private record Served(int dc, String view, long loneRefills) {}
 
+  private final List<Fault> faults;
   private final Scoreboard score;
 
   /** When each data center first answered from each view. */
   private final Map<Served, Long> servedSince = new HashMap<>();
 
-  ViewReads(Scoreboard score) {
+  ViewReads(List<Fault> faults, Scoreboard score) {
+    this.faults = faults;
     this.score = score;
   }
 
@@ -72,7 +75,12 @@ final class ViewReads {
     if (!needsLikes && !NEEDS_GRAPH.matcher(path).matches()) {
       return false;
     }
-    Served view = new Served(exchange.dc(), needsLikes ? "likes" : "graph");
+    long loneRefills =
+        faults.stream()
+            .filter(fault -> fault.reach() == Fault.Reach.LONE_REFILL)
+            .filter(refill -> refill.hits(exchange) && refill.end() < exchange.end())
+            .count();
+    Served view = new Served(exchange.dc(), needsLikes ? "likes" : "graph", loneRefills);
     if (exchange.reply().status() != 501) {
       servedSince.putIfAbsent(view, exchange.end());
       return false;

@@ -32,7 +32,7 @@ final class ModelCluster {
     if (call.isExport()) {
       return export("", log.stream().map(Saved::event).distinct().toList());
     }
-    if (call.needsAdminToken()) {
+    if (call.needsAdminToken() && !call.passesHotSets()) {
       return reply(200, "{\"shards\":[{\"shard\":0,\"epoch\":1,\"serving\":\"list\"}]}", "0");
     }
     // A session's header is the time of its last call, and it waits until all of that has spread.

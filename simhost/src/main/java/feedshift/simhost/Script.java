@@ -1,0 +1,98 @@
+package feedshift.simhost;
+
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A test's steps that wait for the world beside other such steps. Its thread only holds its stack:
+ * it runs while the world's thread waits for it, so a seed still repeats its run.
+ */
+public final class Script implements AutoCloseable {
+  private static final long POLL_NANOS = 1_000_000;
+
+  /** Unwinds a script that is closed before its end. */
+  private static final class Closed extends RuntimeException {}
+
+  private final SimWorld world;
+  private final Semaphore ownTurn = new Semaphore(0);
+  private final Semaphore worldsTurn = new Semaphore(0);
+  private boolean isDone;
+  private boolean isClosed;
+  private @Nullable Throwable failure;
+
+  Script(SimWorld world) {
+    this.world = world;
+  }
+
+  void start(Runnable steps) {
+    Thread.ofPlatform().daemon().start(() -> run(steps));
+    world.after(Duration.ZERO, this::resume);
+  }
+
+  public boolean isDone() {
+    return isDone;
+  }
+
+  /** Drops the steps that are left. */
+  @Override
+  public void close() {
+    isClosed = true;
+    resume();
+  }
+
+  /** Lets the world run, and looks at the condition every millisecond. */
+  boolean await(BooleanSupplier condition, long endNanos) {
+    if (!condition.getAsBoolean()) {
+      poll(condition, endNanos);
+      worldsTurn.release();
+      awaitTurn();
+    }
+    return condition.getAsBoolean();
+  }
+
+  private void poll(BooleanSupplier condition, long endNanos) {
+    world.after(
+        Duration.ofNanos(Math.min(POLL_NANOS, endNanos - world.nanoTime())),
+        () -> {
+          if (condition.getAsBoolean() || world.nanoTime() >= endNanos) {
+            resume();
+          } else {
+            poll(condition, endNanos);
+          }
+        });
+  }
+
+  private void run(Runnable steps) {
+    try {
+      awaitTurn();
+      steps.run();
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    } finally {
+      isDone = true;
+      worldsTurn.release();
+    }
+  }
+
+  private void awaitTurn() {
+    ownTurn.acquireUninterruptibly();
+    if (isClosed) {
+      throw new Closed();
+    }
+  }
+
+  private void resume() {
+    if (isDone) {
+      return;
+    }
+    world.setScript(this);
+    ownTurn.release();
+    worldsTurn.acquireUninterruptibly();
+    world.setScript(null);
+    if (failure != null && !isClosed) {
+      throw new AssertionError(failure.getMessage(), failure);
+    }
+  }
+}

@@ -76,6 +76,14 @@ public final class Pairing {
         && (theirs.isServing() || (hasStoppedSince && !theirs.isLeftBehind()));
   }
 
+  /**
+   * Whether the other waits for a witness. A refill takes nothing from such a source, since newer
+   * disks would have other cuts and refills, and no record of this one.
+   */
+  static boolean mayBeOnOldDisks(Introduction other) {
+    return other.origin().isServing() && other.isUnchecked();
+  }
+
   /** Whether an abandonment would not hold, or would leave behind a side that answers. */
   public static boolean barsAbandonment(Origin theirs) {
     return theirs.isServing() || theirs.isNewRefill();
@@ -108,6 +116,9 @@ public final class Pairing {
   }
 
   private Origin whileRefilling() {
+    if (mayBeOnOldDisks(other)) {
+      return own;
+    }
     if (own.peer() == 0 && theirs.phase() == Phase.SERVING) {
       return own.pairedWith(theirs.lineage());
     }

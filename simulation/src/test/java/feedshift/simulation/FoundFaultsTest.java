@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Role;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,27 @@ class FoundFaultsTest {
               s.world.heal();
               s.cluster.start(leader);
             }));
+  }
+
+  /** The log's inbox shrank with the heap, until it held only a few requests. */
+  @Test
+  void aLogNodeWithATinyHeapTakesABurstOfWrites() {
+    Scenario.play(
+        1,
+        16 << 10,
+        s -> {
+          List<Integer> statuses = new ArrayList<>();
+          for (String review :
+              App.each(0, 40, id -> s.app.review(Scenario.CROWD, id, "x".repeat(3000)))) {
+            s.cluster.send(
+                s.app.gateway(EAST),
+                App.write(List.of(review)),
+                reply -> statuses.add(reply.status()));
+          }
+          s.runMillis(1000);
+
+          assertThat(statuses).hasSize(40).containsOnly(200);
+        });
   }
 
   @Test

@@ -1,6 +1,7 @@
 package feedshift.views.sort;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.runtime.DamagedData;
@@ -14,6 +15,15 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ScratchFileTest {
+  @Test
+  void itClosesThoughItsFolderIsGone() {
+    Disk disk = new SimWorld(1).host(0).disk();
+    ScratchFile file = new Scratch(disk.folder("scratch")).newFile();
+    disk.delete("scratch");
+
+    assertThatNoException().isThrownBy(file::close);
+  }
+
   @Test
   void blocksThatAreWrittenAndReadTogetherComeBackWholeOrAsDamage() {
     Disk folder = new SimWorld(1).host(0).disk();

@@ -145,8 +145,17 @@ class PairingTest {
     return origin.halt() != null && !origin.isHaltedBy(Cause.SHORT) && !origin.isLeftBehind();
   }
 
+  /** The command needs a source that is vouched for, and vouches for one that had stopped. */
   private static boolean isMendedByRefill(TwoSides state, Dc dc) {
-    TwoSides end = state.linked(true).refillBegun(dc).settled(dc).refillFinished(dc).settled(dc);
+    TwoSides end =
+        state
+            .linked(true)
+            .refillBegun(dc)
+            .settled(dc)
+            .vouched(dc.other())
+            .settled(dc)
+            .refillFinished(dc)
+            .settled(dc);
     return end.arePaired() && end.east().answers() && end.west().answers();
   }
 }

@@ -129,7 +129,7 @@ record TwoSides(Side east, Side west, boolean isLinked, int drawn) {
             "restore " + dc + " to copy " + copy, with(dc, side.startedOn(side.copies.get(copy))));
       }
       if (own.isServing()) {
-        steps.put("vouch " + dc, with(dc, new Side(own, true, side.isConfirmed, side.copies)));
+        steps.put("vouch " + dc, vouched(dc));
       }
       if (side.answers()
           && !DcState.isAbandoned(own.peer())
@@ -143,6 +143,11 @@ record TwoSides(Side east, Side west, boolean isLinked, int drawn) {
       steps.put("finish the refill of " + dc, refillFinished(dc));
     }
     return steps;
+  }
+
+  TwoSides vouched(Dc dc) {
+    Side side = side(dc);
+    return with(dc, new Side(side.origin, true, side.isConfirmed, side.copies));
   }
 
   TwoSides refillBegun(Dc dc) {

@@ -18,8 +18,11 @@ The source of a refill started on old disks, and rightly waited for an operator.
 
 ## Fix
 
-Both pass over such an introduction. So a refill stands still until its source is vouched for, as the runbook already said. No format changed.
+The refill takes neither its source nor its first cut from such an introduction. So a refill stands still until its source is vouched for, as the runbook already said. No format changed.
+
+A first version also ignored such a source's acceptance. `PairingTest` showed that an abandonment could then end without a new refill, so that part was dropped.
+Thus a refill of an abandoned side still stands if the old disks come in the second between its choice of the source and that acceptance. The command then says to run it again.
 
 ## Test
 
-`OldSourceTest`.
+`OldSourceTest`. `PairingTest` expected a refill to end with a source that nobody had vouched for, which the command refuses. Its operator now vouches.

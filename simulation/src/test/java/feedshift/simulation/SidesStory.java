@@ -260,13 +260,17 @@ final class SidesStory {
       abandon(dc);
       absences.healLink();
       absences.revive();
-      if (isAccepted) {
-        requireStaysAbandoned(dc);
+      if (isAccepted && !staysAbandoned(dc)) {
+        throw new AssertionError("the " + dc + " was abandoned, and is back without a new refill");
       }
       run.step("refill the " + dc + " anew");
       lineage = commands.orderRefill(dc);
     } else if (draws(Procedure.OLD_DISKS, 3)) {
       putBackOldDisks(dc.other());
+      // If only the old disks accepted the refill, the command ends, and asks to be run again.
+      if (staysAbandoned(dc)) {
+        lineage = commands.orderRefill(dc);
+      }
     }
     run.step("the refill goes on");
     commands.awaitRefill(dc, lineage);
@@ -276,11 +280,9 @@ final class SidesStory {
     return orderedAt;
   }
 
-  private void requireStaysAbandoned(Dc dc) {
+  private boolean staysAbandoned(Dc dc) {
     cluster.world.runFor(Duration.ofSeconds(4));
-    if (!DcState.isAbandoned(commands.awaitState(dc.other(), _ -> true).peerLineage())) {
-      throw new AssertionError("the " + dc + " was abandoned, and is back without a new refill");
-    }
+    return DcState.isAbandoned(commands.awaitState(dc.other(), _ -> true).peerLineage());
   }
 
   /** Each side then saves an event and shows it abroad, so that the copies are known to be old. */

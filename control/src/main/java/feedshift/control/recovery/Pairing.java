@@ -78,7 +78,7 @@ public final class Pairing {
 
   /**
    * Whether the other waits for a witness. A refill takes nothing from such a source, since newer
-   * disks would have other cuts and refills, and no record of this one.
+   * disks would have other cuts and refills.
    */
   static boolean mayBeOnOldDisks(Introduction other) {
     return other.origin().isServing() && other.isUnchecked();
@@ -116,10 +116,7 @@ public final class Pairing {
   }
 
   private Origin whileRefilling() {
-    if (mayBeOnOldDisks(other)) {
-      return own;
-    }
-    if (own.peer() == 0 && theirs.phase() == Phase.SERVING) {
+    if (own.peer() == 0 && theirs.phase() == Phase.SERVING && !mayBeOnOldDisks(other)) {
       return own.pairedWith(theirs.lineage());
     }
     return own.isNewRefill() && arePaired(own, theirs) ? own.accepted() : own;

@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
 /** An object store in memory, which all nodes share and which can fail in each way. */
@@ -28,6 +30,7 @@ public final class SimObjectStore {
   }
 
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
+  private final Map<String, Set<Integer>> readers = new TreeMap<>();
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
   private String location = "first";
@@ -48,6 +51,13 @@ public final class SimObjectStore {
     int most = mostReadsInATask;
     mostReadsInATask = 0;
     return most;
+  }
+
+  /** The nodes that have read each key since the last call. */
+  public Map<String, Set<Integer>> takeReaders() {
+    Map<String, Set<Integer>> taken = new TreeMap<>(readers);
+    readers.clear();
+    return taken;
   }
 
   /** Nodes that start from now on find these objects, in a store of another name. */
@@ -97,6 +107,7 @@ public final class SimObjectStore {
       @Override
       public void read(String key, long position, byte[] into, int offset, int length) {
         requireUp();
+        readers.computeIfAbsent(key, _ -> new TreeSet<>()).add(host.node());
         mostReadsInATask = Math.max(mostReadsInATask, ++readsInThisTask);
         byte[] bytes = objects.get(key);
         if (bytes == null || position + length > bytes.length || state == State.HIDES_OBJECTS) {

@@ -26,6 +26,12 @@ public final class SimWorld {
   private static final long START_MILLIS = 1_767_225_600_000L;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Waits for a condition or a time while the world runs, and returns whether the first holds. */
+  @FunctionalInterface
+  public interface Waiter {
+    boolean await(BooleanSupplier condition, long endNanos);
+  }
+
   /** Is told of each request and answer as it is sent. */
   @FunctionalInterface
   public interface Tap {
@@ -96,9 +102,7 @@ public final class SimWorld {
   private long stallNanos;
 
   private boolean isInNode;
-
-  /** The script that has the turn, if any. */
-  private @Nullable Script script;
+  private @Nullable Waiter waiter;
 
   public SimWorld(long seed) {
     this.seed = seed;
@@ -292,11 +296,9 @@ public final class SimWorld {
     agenda.add(nanoTime() + delay.toNanos(), null, step);
   }
 
-  /** Begins steps that may themselves wait, as with {@link #runFor}, beside the caller's. */
-  public Script fork(Runnable steps) {
-    Script forked = new Script(this);
-    forked.start(steps);
-    return forked;
+  /** Has the methods that run the world leave that to someone else, until it is set to null. */
+  public void setWaiter(@Nullable Waiter waiter) {
+    this.waiter = waiter;
   }
 
   public void runFor(Duration time) {
@@ -313,8 +315,8 @@ public final class SimWorld {
   /** Like {@link #runUntil}, but returns whether the condition came to hold. */
   public boolean tryRunUntil(BooleanSupplier condition, Duration limit) {
     long end = nanoTime() + limit.toNanos();
-    if (script != null) {
-      return script.await(condition, end);
+    if (waiter != null) {
+      return waiter.await(condition, end);
     }
     while (!condition.getAsBoolean()) {
       Agenda.Item item = agenda.advance(end);
@@ -341,10 +343,6 @@ public final class SimWorld {
       throw (Refused) outcome.exceptionNow();
     }
     return outcome.resultNow();
-  }
-
-  void setScript(@Nullable Script script) {
-    this.script = script;
   }
 
   boolean isStalled() {

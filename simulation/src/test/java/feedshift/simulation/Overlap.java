@@ -3,7 +3,6 @@ package feedshift.simulation;
 import feedshift.core.config.Dc;
 import feedshift.harness.history.Exchange;
 import feedshift.runtime.Bytes;
-import feedshift.simhost.Script;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,7 +80,7 @@ final class Overlap {
     procedures.forEach(procedure -> cluster.diary.count("procedure: " + procedure, 1));
     trial.clients.setRate(20 << random.nextInt(2));
     trial.clients.keepExporting();
-    try (Script _ = cluster.world.fork(commands::keepVouching);
+    try (Script _ = Script.fork(cluster.world, commands::keepVouching);
         storms) {
       chores.forEach(Chore::prepare);
       linger(2000);
@@ -151,7 +150,7 @@ final class Overlap {
     begun.computeIfAbsent(
         chore,
         _ ->
-            cluster.world.fork(() -> {
+            Script.fork(cluster.world, () -> {
               linger(3000);
               chore.begin();
             }));

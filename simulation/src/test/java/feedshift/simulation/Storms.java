@@ -1,6 +1,5 @@
 package feedshift.simulation;
 
-import feedshift.simhost.Script;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
@@ -37,7 +36,7 @@ final class Storms implements AutoCloseable {
   void maybeBegin() {
     if (isCalm() && random.nextDouble() < chance) {
       beganAt = trial.clients.micros();
-      storm = trial.world.fork(() -> trial.clients.excusing(this::rage));
+      storm = Script.fork(trial.world, () -> trial.clients.excusing(this::rage));
     }
   }
 

@@ -1,5 +1,6 @@
-package feedshift.simhost;
+package feedshift.simulation;
 
+import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A test's steps that wait for the world beside other such steps. Its thread only holds its stack:
  * it runs while the world's thread waits for it, so a seed still repeats its run.
  */
-public final class Script implements AutoCloseable {
+final class Script implements AutoCloseable {
   private static final long POLL_NANOS = 1_000_000;
 
   /** Unwinds a script that is closed before its end. */
@@ -22,16 +23,18 @@ public final class Script implements AutoCloseable {
   private boolean isClosed;
   private @Nullable Throwable failure;
 
-  Script(SimWorld world) {
+  private Script(SimWorld world) {
     this.world = world;
   }
 
-  void start(Runnable steps) {
-    Thread.ofPlatform().daemon().start(() -> run(steps));
-    world.after(Duration.ZERO, this::resume);
+  static Script fork(SimWorld world, Runnable steps) {
+    Script script = new Script(world);
+    Thread.ofPlatform().daemon().start(() -> script.run(steps));
+    world.after(Duration.ZERO, script::resume);
+    return script;
   }
 
-  public boolean isDone() {
+  boolean isDone() {
     return isDone;
   }
 
@@ -43,7 +46,7 @@ public final class Script implements AutoCloseable {
   }
 
   /** Lets the world run, and looks at the condition every millisecond. */
-  boolean await(BooleanSupplier condition, long endNanos) {
+  private boolean await(BooleanSupplier condition, long endNanos) {
     if (!condition.getAsBoolean()) {
       poll(condition, endNanos);
       worldsTurn.release();
@@ -87,10 +90,10 @@ public final class Script implements AutoCloseable {
     if (isDone) {
       return;
     }
-    world.setScript(this);
+    world.setWaiter(this::await);
     ownTurn.release();
     worldsTurn.acquireUninterruptibly();
-    world.setScript(null);
+    world.setWaiter(null);
     if (failure != null && !isClosed) {
       throw new AssertionError(failure.getMessage(), failure);
     }

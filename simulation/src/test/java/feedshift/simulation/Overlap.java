@@ -150,10 +150,12 @@ final class Overlap {
     begun.computeIfAbsent(
         chore,
         _ ->
-            Script.fork(cluster.world, () -> {
-              linger(3000);
-              chore.begin();
-            }));
+            Script.fork(
+                cluster.world,
+                () -> {
+                  linger(3000);
+                  chore.begin();
+                }));
   }
 
   private void compareStores() {

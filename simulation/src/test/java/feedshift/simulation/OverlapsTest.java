@@ -6,20 +6,22 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Overlapping procedures from fixed seeds. {@code simulation/sweep SEED} shows what one does. */
 class OverlapsTest {
   static LongStream seeds() {
-    return LongStream.of(5, 31, 55, 132, 168).map(offset -> Overlap.FIRST_SEED + offset);
+    return LongStream.of(6, 14, 19, 39, 73, 91).map(offset -> Overlap.FIRST_SEED + offset);
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void everyPromiseHolds(long seed) {
-    assertThat(Trial.random(seed).cluster.diary.counts().get("checked: same in the end"))
-        .isPositive();
+  /** Each run takes up to a minute, so they run side by side. */
+  @Test
+  void everyPromiseHolds() {
+    assertThat(
+            seeds()
+                .parallel()
+                .mapToObj(seed ->
+                    Trial.random(seed).cluster.diary.counts().get("checked: same in the end")))
+        .allMatch(answers -> answers > 0);
   }
 
   @Test

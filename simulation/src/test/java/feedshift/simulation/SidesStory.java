@@ -23,7 +23,10 @@ import java.util.random.RandomGenerator;
 final class SidesStory {
   private static final long WITNESS = Scenario.CROWD + 2000;
 
-  /** A refill's control records its start, its source, and then that the source has accepted it. */
+  /**
+   * A refill's control records its start, its source, and then that the source has accepted it.
+   * Until then it has the open bugs of {@link StaleRefillTest}, so no copy is taken.
+   */
   private static final int ACCEPTED = 3;
 
   /** How a data center goes away. */
@@ -133,7 +136,9 @@ final class SidesStory {
     run.step("the " + dc + " " + departure);
     long start = run.lose(dc);
     depart(dc, departure);
-    long mirroredUntil = departure == Departure.CONTROL_DIES_FIRST ? run.unsettledSince() : start;
+    // Its log is mirrored to the end, but only control tells the other side that a view serves.
+    boolean losesLittle = departure == Departure.CONTROL_DIES_FIRST && !run.has(Procedure.VIEWS);
+    long mirroredUntil = losesLittle ? run.unsettledSince() : start;
     long end = clients.micros();
     if (abandons) {
       abandon(dc);
@@ -202,7 +207,6 @@ final class SidesStory {
     commands.abandon(gone);
     cluster.diary.count("abandonments", 1);
     run.step("the " + gone.other() + " goes on alone");
-    copies.add(Disks.of(cluster));
   }
 
   /** Half of the time the side stays alone until every procedure that has begun has ended there. */
@@ -215,6 +219,7 @@ final class SidesStory {
       putBackOldDisks(dc);
     }
     run.step("the " + dc + " is alone");
+    copies.add(Disks.of(cluster));
     if (random.nextBoolean()) {
       run.awaitChores();
     }

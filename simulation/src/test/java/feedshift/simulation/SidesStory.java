@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -191,10 +192,11 @@ final class SidesStory {
     }
     switch (remains) {
       case OLD_DISKS -> anyCopy().restore(cluster.nodes(dc));
-      case NO_DISKS, LOG_DISKS ->
-          Arrays.stream(cluster.nodes(dc))
-              .filter(node -> remains == Remains.NO_DISKS || !cluster.has(node, Role.LOG))
-              .forEach(node -> cluster.world.disk(node).wipe());
+      case NO_DISKS -> wipe(dc, _ -> true);
+      case LOG_DISKS -> {
+        wipe(dc, node -> !cluster.has(node, Role.LOG));
+        loseControl(dc);
+      }
       case ALL_DISKS -> {}
     }
     absences.healLink();
@@ -229,11 +231,7 @@ final class SidesStory {
     run.step("the " + dc + " loses control's disks");
     long start = clients.micros();
     absences.leaves(dc);
-    for (int node : cluster.nodes(dc, Role.CONTROL)) {
-      cluster.kill(node);
-      cluster.world.disk(node).cutPowerAfter(Long.MAX_VALUE);
-      Folders.remove(cluster, node, "control");
-    }
+    loseControl(dc);
     cluster.start(cluster.nodes(dc, Role.CONTROL));
     run.step("refill the " + dc + " from its own logs");
     long lineage =
@@ -345,6 +343,18 @@ final class SidesStory {
         }
         cluster.diary.count("checked: kept by a refill", 1);
       }
+    }
+  }
+
+  private void wipe(Dc dc, IntPredicate nodes) {
+    Arrays.stream(cluster.nodes(dc)).filter(nodes).forEach(node -> cluster.world.disk(node).wipe());
+  }
+
+  private void loseControl(Dc dc) {
+    for (int node : cluster.nodes(dc, Role.CONTROL)) {
+      cluster.kill(node);
+      cluster.world.disk(node).cutPowerAfter(Long.MAX_VALUE);
+      Folders.remove(cluster, node, "control");
     }
   }
 

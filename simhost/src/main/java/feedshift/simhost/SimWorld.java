@@ -26,6 +26,12 @@ public final class SimWorld {
   private static final long START_MILLIS = 1_767_225_600_000L;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Waits for a condition or a time while the world runs, and returns whether the first holds. */
+  @FunctionalInterface
+  public interface Waiter {
+    boolean await(BooleanSupplier condition, long endNanos);
+  }
+
   /** Is told of each request and answer as it is sent. */
   @FunctionalInterface
   public interface Tap {
@@ -96,6 +102,7 @@ public final class SimWorld {
   private long stallNanos;
 
   private boolean isInNode;
+  private @Nullable Waiter waiter;
 
   public SimWorld(long seed) {
     this.seed = seed;
@@ -289,6 +296,11 @@ public final class SimWorld {
     agenda.add(nanoTime() + delay.toNanos(), null, step);
   }
 
+  /** Has the methods that run the world leave that to someone else, until it is set to null. */
+  public void setWaiter(@Nullable Waiter waiter) {
+    this.waiter = waiter;
+  }
+
   public void runFor(Duration time) {
     tryRunUntil(() -> false, time);
   }
@@ -303,6 +315,9 @@ public final class SimWorld {
   /** Like {@link #runUntil}, but returns whether the condition came to hold. */
   public boolean tryRunUntil(BooleanSupplier condition, Duration limit) {
     long end = nanoTime() + limit.toNanos();
+    if (waiter != null) {
+      return waiter.await(condition, end);
+    }
     while (!condition.getAsBoolean()) {
       Agenda.Item item = agenda.advance(end);
       if (item == null) {

@@ -24,4 +24,4 @@ A wrong total from 0.9.0 stays until a verification meets a newer copy, or a res
 
 ## Test
 
-`ArbiterTest.copiesWithAnEarlierReleasesTotalsServeOnWhileEachIsReplayed` and `oldTotalsExcuseNoOtherDifference`, `SecondMoveTest.aSourceWithAnEarlierReleasesTotalsCanBeLeft`, `StepChecksumsTest`, and `faults/one_post_from_before_the_upgrade_fails_every_reshard.py`.
+`ArbiterTest.copiesWithAnEarlierReleasesTotalsServeOnWhileEachIsReplayed` and `oldTotalsExcuseNoOtherDifference`, `SecondMoveTest.aSourceWithAnEarlierReleasesTotalsCanBeLeft`, `StepChecksumsTest`, `faults/one_post_from_before_the_upgrade_fails_every_reshard.py` and `faults/wrong_total_from_before_the_upgrade_bars_all_row_copies.py`.

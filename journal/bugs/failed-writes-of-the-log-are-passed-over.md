@@ -10,7 +10,7 @@ A write to a live segment once failed with "Bad file descriptor", and the replic
 
 ## Cause
 
-What closed the descriptor, if anything did, is still unknown. A trace of every failed `close` in nine minutes of faults showed none.
+What closed the descriptor, if anything did, is still unknown. A trace of every failed `close` in nine minutes of faults showed none. A later reading of every raw `open` and `close` found no second close and no use after one, and a trace of a start of `dev` showed no failed `close`.
 
 A segment kept its descriptor after a failure, so later entries could have gone to another file. A failed write of filler was ignored. A holder announced a seat's move although its roster could not be saved. The `reached` mark was tried once, in silence. Three classes disagreed on whether a folder holds a log.
 
@@ -24,3 +24,4 @@ A full disk now fails appends up to 64 KiB sooner. A node that cannot write its 
 ## Test
 
 `FillerTest.aFailedWriteIsReportedAndItsDescriptorIsNotUsedAgain`, `StrandedLogsTest.aHolderThatCannotStoreTheMoveKeepsItsSeat` and `OldLogFoldersTest.aFolderWhoseLogFilesAreGoneIsNotSpare`. There is no script.
+`ReachedMarkTest` has the mark's retry.

@@ -4,10 +4,12 @@ import static feedshift.core.config.Dc.WEST;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.DcApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +54,33 @@ class LateOldDiskTest {
     for (Dc dc : Dc.values()) {
       assertThat(app.counter(dc, Scenario.OF_AUTHOR, "photos")).isEqualTo(5);
     }
+  }
+
+  /** It has no leader, so no message of Raft makes it look at its mark again. */
+  @Test
+  void aMemberThatIsAloneWhenTheStopEndsKeepsNobodyOut() {
+    savePhotos(0, 1);
+    Disks old = Disks.of(cluster);
+    savePhotos(1, 1);
+    Disks newest = Disks.of(cluster);
+    old.putBack(logs);
+    runSeconds(5);
+    world.setLoss((_, _, method) -> method.equals(DcApi.LOG_STATE.name()));
+    newest.putBack(logs);
+    runSeconds(3);
+    world.setLoss((from, _, method) -> from == logs[0] && method.equals(DcApi.STATE.name()));
+    runSeconds(3);
+    assertThat(cluster.askControl(WEST, DcApi.STATE).isServing()).isTrue();
+
+    cluster.kill(logs[1], logs[2]);
+    world.setLoss((_, _, _) -> false);
+    runSeconds(3);
+    world.disk(logs[2]).wipe();
+    newest.putBack(logs[1]);
+    cluster.start(logs);
+
+    cluster.awaitReady(Duration.ofSeconds(30));
+    assertThat(app.counter(WEST, Scenario.OF_AUTHOR, "photos")).isEqualTo(2);
   }
 
   private void savePhotos(int from, int count) {

@@ -6,6 +6,7 @@ import static feedshift.simulation.Scenario.AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.DcApi;
+import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines of the west run on, although they were abandoned or replaced. */
 class LeftBehindTest {
@@ -84,6 +86,31 @@ class LeftBehindTest {
       cluster.awaitReady(Duration.ofSeconds(30));
     }
     assertPhotosInBoth(1);
+  }
+
+  /** One of the two has an empty disk, and so has known the node only by the newer file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoControlNodesWithAnOlderFileOustNoSuccessor(boolean byHand) {
+    int row = cluster.nodes(WEST, Role.ROW)[0];
+    int[] control = cluster.nodes(WEST, Role.CONTROL);
+    ClusterConfig stale = cluster.files.newest();
+    OldMachine old = cluster.files.replace(row, byHand);
+    cluster.files.copy(cluster.files.newest(), cluster.all());
+    cluster.kill(control[2]);
+    world.disk(control[2]).wipe();
+    cluster.start(control[2]);
+    runSeconds(1);
+    cluster.files.copy(stale, control[1], control[2]);
+    old.resume();
+    runSeconds(3);
+
+    cluster.files.copy(cluster.files.newest(), cluster.all());
+    cluster.start(row);
+    runSeconds(5);
+
+    assertThat(old.isUp()).as("the old machine runs").isFalse();
+    cluster.awaitReady(Duration.ofSeconds(30));
   }
 
   private void refillTheWest() {

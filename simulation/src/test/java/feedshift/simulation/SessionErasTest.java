@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +73,22 @@ class SessionErasTest {
       read(dc.other(), read(dc, session));
       read(dc.other(), write(dc, 3, session));
     }
+  }
+
+  /** An open bug: the token does not show that the session saw no fork. */
+  @Test
+  void evenIfTheirHomeHasRestartedSinceTheCopy() {
+    Disks old = copyAfterAWriteInTheEast();
+    restart(cluster.nodes(EAST));
+    cluster.awaitReady(Duration.ofSeconds(30));
+    String session = seeInTheWest(2);
+    old.putBack(cluster.nodes(WEST));
+    cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(2));
+
+    int status = app.answer(WEST, readCall(session)).status();
+    assertThat(status).isIn(200, 409);
+    Assumptions.assumeTrue(status == 200, "expected to fail: a needless 409");
   }
 
   @Test

@@ -97,7 +97,8 @@ class UpgradeIT {
     "0.6.1, 8ff1d4c",
     "0.7.0, 98af50c",
     "0.8.0, 5f4dd7e",
-    "0.9.0, 18468e4"
+    "0.9.0, 18468e4",
+    "0.9.1, f287ec3"
   })
   void aClusterOfARecentReleaseServesAfterEveryStep(String release, String commit)
       throws IOException, GeneralSecurityException {

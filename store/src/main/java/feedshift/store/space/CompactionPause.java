@@ -12,7 +12,7 @@ import java.util.List;
  * would starve the compactor, and then stall for seconds.
  *
  * <p>With no new versions, the compactor's garbage is freed at once. Reads go on at the visible
- * cut, and the lag slows whoever sends the deletes.
+ * cut, and control slows whoever sends the deletes while pauses are needed.
  */
 final class CompactionPause {
   /** Long enough to stop bulk writes, and too short to stop live ones. */
@@ -55,10 +55,11 @@ final class CompactionPause {
             .mapToLong(copy -> lists(copy).winnableBytes())
             .sum();
     boolean isWorthIt = voids > budget.reserveBytes() / 32;
-    isNeeded =
+    // An import that is let go sends its whole window at once, so that needs room first.
+isNeeded =
         isWorthIt
             && takenBytes + SECONDS_AHEAD * growthPerSecond
-                > budget.roomBytes() + budget.reserveBytes() / 4.0;
+                > budget.roomBytes() + budget.reserveBytes() / (isNeeded ? 8.0 : 4.0);
     if (isOn) {
       isOn = isWorthIt && nowNanos - beganAt < LONGEST_NANOS;
       waitingCut = newestCut;

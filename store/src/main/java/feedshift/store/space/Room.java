@@ -46,6 +46,9 @@ public interface Room {
 
   boolean holdsBack(Copy copy);
 
-  /** Lets idle copies give memory back. */
+  /** Whether removals come faster than their room is won back, so that their sender must wait. */
+default boolean isClogged() { return false; }
+
+/** Lets idle copies give memory back. */
   default void settle(Runnable onDone) {}
 }

@@ -14,8 +14,8 @@ Both commands acted on the finished shards of the earlier move, and never compar
 
 ## Fix
 
-`start`, `cutover` and `finish` wait up to 10 s for control to open the move in their cluster file, and otherwise exit with 1 and the reason. A client file names no row store, so with one the command acts on the move that is open.
+`start`, `cutover` and `finish` wait up to 10 s for control to open the move in their cluster file, and otherwise exit with 1 and the reason. A client file names no row store. So since 0.9.2 a gateway gives 503 to `start` while its own file has a move that control has yet to open.
 
 ## Test
 
-`MigrationStatusTest.onlyAMoveThatIsOverAwaitsTheOpeningOfTheNext`, and `faults/start_succeeds_before_the_second_move_is_open.py`.
+`MigrationStatusTest.onlyAMoveThatIsOverAwaitsTheOpeningOfTheNext`, `AdminTest.aStartWaitsUntilControlHasOpenedTheMoveInTheGatewaysFile`, and `faults/start_succeeds_before_the_second_move_is_open.py`.

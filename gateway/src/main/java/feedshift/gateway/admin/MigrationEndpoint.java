@@ -58,7 +58,42 @@ public final class MigrationEndpoint {
   }
 
   public void command(Exchange exchange, Action action, String sender) {
-    send(exchange, parse(exchange.request(), action, sender));
+    ControlApi.Command command = parse(exchange.request(), action, sender);
+    if (action != Action.START || !awaitsOpening()) {
+      send(exchange, command);
+      return;
+    }
+    node.status()
+        .refresh(
+            loop,
+            () -> {
+              if (awaitsOpening()) {
+                exchange.send(
+                    new Problem(
+                            503,
+                            "control has not opened the move to the newest row store; copy the cluster file to every machine, and send the command again")
+                        .toResponse());
+              } else {
+                send(exchange, command);
+              }
+            });
+  }
+
+  /** Whether a start could go to a move that is over, since control lacks this node's file. */
+  private boolean awaitsOpening() {
+    int newest = node.layout().newestRowStoreInUse(node.dc());
+    StatusBoard.Seen seen = node.status().latest();
+    if (seen == null) {
+      return newest > 0;
+    }
+    Status status = seen.status();
+    return status.rowStore() < newest
+        && (areAll(status, ControlApi.ShardState.FINISHED)
+            || (status.reshard() != null && areAll(status, ControlApi.ShardState.IDLE)));
+  }
+
+  private static boolean areAll(Status status, ControlApi.ShardState state) {
+    return status.shards().stream().allMatch(shard -> shard.state() == state);
   }
 
   public void limit(Exchange exchange, String sender) {

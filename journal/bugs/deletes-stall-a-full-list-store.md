@@ -42,3 +42,24 @@ The runs for 0.5.0 also led to [a crash in the same state](copy-held-back-after-
 
 `LastPagesTest`, whose cases fail on 0.5.0, and `CompactionPauseTest`, for a class that 0.5.0 lacks. A burst of deletes in the simulation failed no read on 0.5.0 either, so it was not kept.
 `faults/deletes_stall_a_full_list_store.py` fails on 0.5.0 and passes now.
+
+## It came back
+
+The script failed again in 0.9.0 and 0.9.1. A trace of the pages, twenty times a second, showed two causes.
+
+- **Nothing held the import back.** Near the end, a pause of half a second won only about 0.1 MB, and a second of the import added 1.5 MB. The node caught up after each pause, so control saw little lag.
+  Now a node reports that it needs pauses, and control counts that as a lag of a second, at which bulk writes crawl in both data centers. That lasts until an eighth of the reserve is won back.
+- **Copies that were one cut ahead kept the pages that the others needed.** About 13 MB lay in their pages, pinned by so little garbage that the stalled copies did not count as awaited. Those could not build, and their own compactors took the last pages. That lasted until old versions were dropped after 3 s.
+  Now a stalled copy is awaited whenever another is ahead, and has a sixteenth of the reserve that no compactor takes. After 0.4 s the copies ahead drop their old version, and reads of them wait for the new cut.
+
+A store's report has one more field, which older releases skip. While a node needs pauses, cuts are up to 0.4 s apart.
+
+| try | result |
+| --- | --- |
+| report the need for pauses | passed once, with little room |
+| also wait for an eighth of the reserve | failed, with a read of 1.7 s. Its trace showed the second cause |
+| join feeds before emptying pages, or empty only the sparsest | in a model of the store, 7% fewer rounds at best, and several ran out of pages. Not kept |
+| both fixes | no read took over 0.1 s in three runs. One of them, beside a build on the same cores, still failed, since a pause on top of a lag made that 2 s |
+| begin a pause only within a cut of the newest | see `CompactionPauseTest.aPauseDoesNotAddToALag` |
+
+`SlowShardTest.aCloggedListNodeSlowsImportsAlthoughItKeepsUp` and `LastPagesTest.noCompactorTakesTheLastPagesOfARunThatOthersWaitFor` cover the report and the kept pages. Only the script covers the 0.4 s.

@@ -30,6 +30,8 @@ The reserve cannot go to live data. In [the import of deletes](deletes-stall-a-f
 
 Two things counted as live data and were not, so writes were refused early: [the first texts of edited posts](edited-post-keeps-its-old-text.md), and [unfollowed entries](unfollow-frees-nothing-in-a-full-list-store.md). Both are fixed. The refusal stays.
 
+It was checked again for 0.9.2. The script's refusal came at a fullness of 101%. The one early refusal that was still known, [by a replaced node with a view](replaced-list-node-leaves-no-room-for-its-view.md), is fixed.
+
 Turning stored entries into references would put it off for a store that is mostly feeds. That was not tried: it slows those pages for good, and texts and counters would still fill the node.
 
 The known issues also named an overfilled node with an empty `detail`. That did not repeat, on 0.5.0 or now: every shard of such a node says why its reads fail.

@@ -66,21 +66,23 @@ class SlowShardTest {
   }
 
   @Test
-void aCloggedListNodeSlowsImportsAlthoughItKeepsUp() {
-  Bench small = new Bench();
-  small.store(Layouts.LIST).isClogged = true;
-  small.run(200);
-  var report = new FlowApi.BulkReport(0, true);
-  assertThat(small.controller.flow().paceBulk(report).lagMillis()).isGreaterThanOrEqualTo(1000);
-  assertThat(small.controller.flow().trailing()).as("as the other side hears").isGreaterThanOrEqualTo(1000);
-  assertThat(holdsLiveWrites(small)).isFalse();
+  void aCloggedListNodeSlowsImportsAlthoughItKeepsUp() {
+    Bench small = new Bench();
+    small.store(Layouts.LIST).isClogged = true;
+    small.run(200);
+    var report = new FlowApi.BulkReport(0, true);
+    assertThat(small.controller.flow().paceBulk(report).lagMillis()).isGreaterThanOrEqualTo(1000);
+    assertThat(small.controller.flow().trailing())
+        .as("as the other side hears")
+        .isGreaterThanOrEqualTo(1000);
+    assertThat(holdsLiveWrites(small)).isFalse();
 
-  small.store(Layouts.LIST).isClogged = false;
-  small.run(1000);
-  assertThat(small.controller.flow().paceBulk(report).lagMillis()).isLessThan(500);
-}
+    small.store(Layouts.LIST).isClogged = false;
+    small.run(1000);
+    assertThat(small.controller.flow().paceBulk(report).lagMillis()).isLessThan(500);
+  }
 
-private static boolean holdsLiveWrites(Bench bench) {
+  private static boolean holdsLiveWrites(Bench bench) {
     return bench.status().gate().largestLiveNanos() < FlowApi.LARGEST_LIVE_NANOS;
   }
 

@@ -42,8 +42,8 @@ public final class Fleet {
   private static final long RECOVERY_MILLIS = 5000;
   private static final long STALLED_MILLIS = 10_000;
 
- /** Enough to leave bulk writes only a crawl. */
- private static final long CLOGGED_LAG_MILLIS = 1000;
+  /** Enough to leave bulk writes only a crawl. */
+  private static final long CLOGGED_LAG_MILLIS = 1000;
 
   /** At full pace. A lower limit stretches it for a fetch, which takes no steps. */
   private static final long FETCH_PATIENCE_MILLIS = 50_000;
@@ -63,7 +63,8 @@ public final class Fleet {
     long freeDisk = -1;
     long heapBytes;
     int machineCores;
-    boolean namesViews; boolean isClogged;
+    boolean namesViews;
+    boolean isClogged;
 
     /** The sum of its replays' progress, and when that last rose or had no need to. */
     double fetched;
@@ -285,7 +286,8 @@ public final class Fleet {
     member.knownPlan = report.knownPlan();
     member.heapBytes = report.heapBytes();
     member.machineCores = report.machineCores();
-    member.namesViews = report.builds() != null; member.isClogged = report.isClogged();
+    member.namesViews = report.builds() != null;
+    member.isClogged = report.isClogged();
     member.freeDisk = report.freeDiskBytes();
     watchWork(member, report, wasAway);
     for (CopyReport copyReport : report.copies()) {
@@ -616,10 +618,15 @@ public final class Fleet {
     return lags.length == 0 ? 0 : lags[lags.length * 9 / 10];
   }
 
-  /** The lag of the slowest shard, whose reads fail if it falls far behind. A clogged node catches up between its pauses, but has yet to do the work of its removals. */
-public long slowestLag(StoreLedger ledger) {
- boolean isClogged = members.values().stream().anyMatch(member -> member.isClogged && isReporting(member));
- return Arrays.stream(servingLags(ledger, _ -> true)).reduce(isClogged ? CLOGGED_LAG_MILLIS + slackMillis() : 0, Math::max);
+  /**
+   * The lag of the slowest shard, whose reads fail if it falls far behind. A clogged node catches
+   * up between its pauses, but has yet to do the work of its removals.
+   */
+  public long slowestLag(StoreLedger ledger) {
+    boolean isClogged =
+        members.values().stream().anyMatch(member -> member.isClogged && isReporting(member));
+    return Arrays.stream(servingLags(ledger, _ -> true))
+        .reduce(isClogged ? CLOGGED_LAG_MILLIS + slackMillis() : 0, Math::max);
   }
 
   /**

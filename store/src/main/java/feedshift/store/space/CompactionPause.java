@@ -56,7 +56,7 @@ final class CompactionPause {
             .sum();
     boolean isWorthIt = voids > budget.reserveBytes() / 32;
     // An import that is let go sends its whole window at once, so that needs room first.
-isNeeded =
+    isNeeded =
         isWorthIt
             && takenBytes + SECONDS_AHEAD * growthPerSecond
                 > budget.roomBytes() + budget.reserveBytes() / (isNeeded ? 8.0 : 4.0);
@@ -64,7 +64,9 @@ isNeeded =
       isOn = isWorthIt && nowNanos - beganAt < LONGEST_NANOS;
       waitingCut = newestCut;
     } else if (isNeeded
-        && copies.stream().allMatch(copy -> !copy.isLive || nextCut(copy) >= waitingCut)) {
+        && copies.stream()
+            .allMatch(
+                copy -> !copy.isLive || nextCut(copy) >= Math.max(waitingCut, newestCut - 1))) {
       isOn = true;
       beganAt = nowNanos;
     }

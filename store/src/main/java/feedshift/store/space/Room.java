@@ -47,8 +47,10 @@ public interface Room {
   boolean holdsBack(Copy copy);
 
   /** Whether removals come faster than their room is won back, so that their sender must wait. */
-default boolean isClogged() { return false; }
+  default boolean isClogged() {
+    return false;
+  }
 
-/** Lets idle copies give memory back. */
+  /** Lets idle copies give memory back. */
   default void settle(Runnable onDone) {}
 }

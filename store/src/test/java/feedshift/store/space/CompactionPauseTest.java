@@ -46,6 +46,14 @@ class CompactionPauseTest {
   }
 
   @Test
+  void aPauseDoesNotAddToALag() {
+    fillTo(0.99);
+    deleteFromFeeds(60);
+    assertThat(isOnAfter(100, 3)).isFalse();
+    assertThat(pause.isNeeded()).isTrue();
+  }
+
+  @Test
   void aStoreWithRoomIsNotPaused() {
     fillTo(0.7);
     deleteFromFeeds(60);

@@ -76,6 +76,14 @@ public final class Pairing {
         && (theirs.isServing() || (hasStoppedSince && !theirs.isLeftBehind()));
   }
 
+  /**
+   * Whether the other waits for a witness. A refill takes nothing from such a source, since newer
+   * disks would have other cuts and refills.
+   */
+  static boolean mayBeOnOldDisks(Introduction other) {
+    return other.origin().isServing() && other.isUnchecked();
+  }
+
   /** Whether an abandonment would not hold, or would leave behind a side that answers. */
   public static boolean barsAbandonment(Origin theirs) {
     return theirs.isServing() || theirs.isNewRefill();
@@ -108,7 +116,7 @@ public final class Pairing {
   }
 
   private Origin whileRefilling() {
-    if (own.peer() == 0 && theirs.phase() == Phase.SERVING) {
+    if (own.peer() == 0 && theirs.phase() == Phase.SERVING && !mayBeOnOldDisks(other)) {
       return own.pairedWith(theirs.lineage());
     }
     return own.isNewRefill() && arePaired(own, theirs) ? own.accepted() : own;

@@ -2,8 +2,11 @@ package feedshift.store.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.ControlApi.StoreOrders;
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
+import feedshift.core.config.NodeApi;
 import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
 import feedshift.core.event.Counters.Subject;
@@ -16,24 +19,32 @@ import feedshift.engine.Table;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
+import feedshift.store.verify.DigestForm;
 import feedshift.views.Tables;
 import feedshift.views.digest.Digest;
 import feedshift.views.digest.ScanMeter;
+import feedshift.views.digest.SharedCells;
 import feedshift.views.directory.DirectoryTables;
 import feedshift.views.directory.DirectoryUpdate;
 import feedshift.views.directory.PostDirectory;
 import feedshift.views.directory.Spread;
 import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.feeds.KnownStretches;
+import feedshift.views.feeds.ReadBudget;
 import feedshift.views.optional.Derivation;
+import feedshift.views.optional.Likes;
 import feedshift.views.optional.Switches;
 import feedshift.views.sort.Workspace;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -136,11 +147,66 @@ class ChosenIdsTest {
   }
 
   @Test
+  void otherPostsLikersArePassedOnceAndNeverShown() {
+    List<Event> likes = new ArrayList<>(likesOfOneRow(20_000));
+    Event first = likes.getFirst();
+    likes.add(
+        new Event(3, 1, TIME - 1, EventType.LIKE, first.subject(), first.post(), 0, null, null));
+    ViewsRig rig = rig(ONE, Derivation.of(View.LIKES).tables(), likes);
+    rig.advance(View.LIKES, 0, rig.end, Workspace.IN_MEMORY);
+    KnownStretches known = new KnownStretches(1 << 20);
+
+    try (Snapshot cells = rig.newest(0)) {
+      for (ReadBudget budget : List.of(ReadBudget.unlimited(), ReadBudget.usual())) {
+        for (Event like : likes.subList(0, 2)) {
+          var list = Likes.LIKERS.stretchOf(0, like.subject(), like.post(), null, 3);
+          assertThat(Switches.read(cells, Likes.LIKERS.lists(), list, budget, known))
+              .extracting(ViewApi.Item::user)
+              .isEqualTo(like.equals(first) ? List.of(USER, 3L) : List.of(USER));
+        }
+      }
+    }
+  }
+
+  @Test
   void likesThatShareARowHaveOneDigestInAnySharding() {
     List<Event> likes = likesOfOneRow(20);
 
     assertThat(sums(View.LIKES, Sharding.unsplit(3), likes))
         .isEqualTo(sums(View.LIKES, ONE, likes));
+  }
+
+  @Test
+  void controlOfEachReleaseGetsTheDigestInItsOwnForm() {
+    List<Table> tables = Derivation.of(View.LIKES).tables();
+    ViewsRig rig = rig(ONE, tables, likesOfOneRow(4));
+    rig.advance(View.LIKES, 0, rig.end, Workspace.IN_MEMORY);
+    Table states = tables.getFirst();
+    List<Table> formerTables = new ArrayList<>(tables);
+    formerTables.set(
+        0, new Table(0, states.name(), false, ((SharedCells) states.merger()).merger()));
+
+    try (Snapshot cells = rig.newest(0);
+        var today = Digest.of(tables, cells, Workspace.IN_MEMORY, new ScanMeter());
+        var former = Digest.of(formerTables, cells, Workspace.IN_MEMORY, new ScanMeter())) {
+      assertThat(reportedTo("0.9.0", today.result())).isEqualTo(former.result().buckets());
+      assertThat(reportedTo("0.9.1", today.result()))
+          .isEqualTo(today.result().buckets())
+          .isNotEqualTo(former.result().buckets());
+    }
+  }
+
+  private static long[] reportedTo(String release, Digest digest) {
+    SimWorld world = new SimWorld(1);
+    var info = new NodeApi.Info(true, 0, 0, 0, 0, 0, 0, release);
+    world.host(1).serve(NodeApi.INFO, (_, _) -> CompletableFuture.completedFuture(info));
+    Loop loop = world.host(0).newLoop("store");
+    DigestForm form = new DigestForm(loop, () -> 1);
+    assertThat(form.of(digest)).isNull();
+    loop.execute(
+        () -> form.heard(1, new StoreOrders(List.of(), 0, null, 1, false, true, 0, false)));
+    world.runFor(Duration.ofMillis(100));
+    return Objects.requireNonNull(form.of(digest));
   }
 
   @Test

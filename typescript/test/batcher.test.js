@@ -54,6 +54,7 @@ class Model {
   untold = new Set();
   /** A side calls the other's chain lost only once it holds what is left, which is then safe. */
   mirrored = [0, 0];
+  restores = 0;
 
   write(side, actors) {
     const heads = this.chains.heads().split(",").filter(Boolean);
@@ -66,6 +67,7 @@ class Model {
       this.mirrored[1 - side] = this.writes.length;
     }
     const headers = new Headers({
+      "Feedshift-History": this.restores,
       "Feedshift-Succeeds": succeeded.join(","),
       "Feedshift-Session": this.writes.push({ side, actors }) - 1,
       "Feedshift-Chains": fates.join(","),
@@ -75,12 +77,11 @@ class Model {
     }
   }
 
-  /** Two losses with no write to that side between them are one for the batcher. */
   lose(side, count, goesDeeper = false) {
     const unsafe = this.writes.slice(goesDeeper ? this.mirrored[side] : 0);
     const latest = unsafe.filter((write) => write.side === side).slice(-count);
-    const mayPass = goesDeeper && !latest.at(-1)?.isLost;
-    const first = mayPass ? 0 : latest.findLastIndex((it) => it.isLost) + 1;
+    this.restores++;
+    const first = goesDeeper ? 0 : latest.findLastIndex((it) => it.isLost) + 1;
     for (const write of latest.slice(first).filter((it) => !it.isLost)) {
       write.isLost = true;
       for (const actor of write.actors) {
@@ -97,7 +98,8 @@ class Model {
   read(actor) {
     const isRefused = this.partsOf(actor).some((write) => write.isLost);
     if (isRefused) {
-      this.refused.add(this.tokens.get(actor), actor);
+      const headers = new Headers({ "Feedshift-History": this.restores });
+      this.refused.add(this.tokens.get(actor), actor, headers);
       this.untold.delete(actor);
     }
     return isRefused;
@@ -156,4 +158,36 @@ test("an actor whom the batcher has forgotten is told of a loss once", () => {
   assert.equal(model.read("0"), true);
   model.write(0, ["0"]);
   assert.equal(model.read("0"), false);
+});
+
+const NEEDS_ARCHIVE = { status: 503, json: { detail: "not confirmed (needs_archive)" } };
+const CONTINUED = { headers: { "Feedshift-Chains": "continued" } };
+const fresh = (actor) => ({ ...follow(actor, 2), time: Date.now() });
+const hasOld = ({ events }) => events.some(({ time }) => time === 0);
+
+test("an event that needs the archive holds up only its own actor", async () => {
+  let isDown = true;
+  const { client, seen } = scripted(
+    (request) => (isDown && hasOld(request) ? NEEDS_ARCHIVE : CONTINUED),
+    { retryForMs: 10_000 },
+  );
+  const batcher = client.batcher();
+  const old = batcher.add(follow(1));
+  await batcher.add(fresh(2));
+  const behind = batcher.add(fresh(1));
+  await batcher.add(fresh(3));
+  const names = ({ events }) => events.map(({ actor, id }) => `${actor}:${id}`);
+  assert.ok(!seen.flatMap(names).includes("1:2"));
+  isDown = false;
+  await batcher.flush();
+  assert.deepEqual(names(seen.at(-1)), ["1:1", "1:2"]);
+  assert.deepEqual([await old, await behind], Array(2).fill(`after-${seen.length}`));
+});
+
+test("it fails alone if the archive stays down", async () => {
+  const script = (request) => (hasOld(request) ? NEEDS_ARCHIVE : CONTINUED);
+  const batcher = scripted(script, { retryForMs: 200 }).client.batcher();
+  const old = assert.rejects(batcher.add(follow(1)), { name: "UnavailableError" });
+  await batcher.add(fresh(2));
+  await Promise.all([old, batcher.add(fresh(1))]);
 });

@@ -1,5 +1,6 @@
 package feedshift.cli.transfer;
 
+import feedshift.core.config.View;
 import feedshift.core.event.ExportStamp;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -66,6 +67,11 @@ final class BackupCheck {
 
   long events() {
     return events;
+  }
+
+  /** The views that any of the exported clusters had. */
+  List<View> views() {
+    return starts.stream().flatMap(start -> start.stamp.views().stream()).distinct().toList();
   }
 
   boolean hasStamps() {
@@ -145,6 +151,17 @@ final class BackupCheck {
     if (since != null) {
       reached.add(ExportStamp.fingerprint(since));
     }
+    List<Started> waiting = notFollowing(reached);
+    return waiting.isEmpty()
+        ? null
+        : "a piece is missing: the export in "
+            + waiting.getFirst().file
+            + " goes on from one that is not in the input";
+  }
+
+  /** The exports to which no chain of the input's exports leads from one of the positions. */
+  private List<Started> notFollowing(Set<Integer> positions) {
+    Set<Integer> reached = new HashSet<>(positions);
     List<Started> waiting = new ArrayList<>(starts);
     for (int before = -1; waiting.size() != before; ) {
       before = waiting.size();
@@ -155,15 +172,19 @@ final class BackupCheck {
         }
       }
     }
-    return waiting.isEmpty()
-        ? null
-        : "a piece is missing: the export in "
-            + waiting.getFirst().file
-            + " goes on from one that is not in the input";
+    return waiting;
   }
 
-  /** Names two exports that hold the events after one position, or null. */
-  @Nullable String overlap() {
+  /** Names an export that repeats another, or that starts before {@code since}, or null. */
+  @Nullable String overlap(@Nullable String since) {
+    if (since != null) {
+      for (Started start : notFollowing(Set.of(ExportStamp.fingerprint(since)))) {
+        if (!start.isEmpty) {
+          return "lines may be repeated: an export in %s starts before the position of --since"
+              .formatted(start.file);
+        }
+      }
+    }
     Map<Integer, Integer> skipped = new HashMap<>();
     starts.stream()
         .filter(start -> start.isEmpty && start.stamp.since() != start.position())

@@ -42,6 +42,9 @@ public final class Fleet {
   private static final long RECOVERY_MILLIS = 5000;
   private static final long STALLED_MILLIS = 10_000;
 
+  /** Enough to leave bulk writes only a crawl. */
+  private static final long CLOGGED_LAG_MILLIS = 1000;
+
   /** At full pace. A lower limit stretches it for a fetch, which takes no steps. */
   private static final long FETCH_PATIENCE_MILLIS = 50_000;
 
@@ -61,6 +64,8 @@ public final class Fleet {
     long heapBytes;
     int machineCores;
     boolean namesViews;
+    boolean isOutdated;
+    boolean isClogged;
 
     /** The sum of its replays' progress, and when that last rose or had no need to. */
     double fetched;
@@ -277,12 +282,14 @@ public final class Fleet {
       copy.report = null;
     }
     member.heard = true;
+    member.isOutdated = false;
 
     member.heardAt = now;
     member.knownPlan = report.knownPlan();
     member.heapBytes = report.heapBytes();
     member.machineCores = report.machineCores();
     member.namesViews = report.builds() != null;
+    member.isClogged = report.isClogged();
     member.freeDisk = report.freeDiskBytes();
     watchWork(member, report, wasAway);
     for (CopyReport copyReport : report.copies()) {
@@ -313,6 +320,11 @@ public final class Fleet {
         noteShortDigests(copyReport.shard(), copyReport.digestCut());
       }
     }
+  }
+
+  /** Notes a node whose reports are refused. See {@link OutdatedStores}. */
+  public void noteOutdated(int node) {
+    members.computeIfAbsent(node, _ -> new Member(node, now)).isOutdated = true;
   }
 
   /** Such a digest says nothing about the data: its node's release knows fewer views. */
@@ -613,9 +625,15 @@ public final class Fleet {
     return lags.length == 0 ? 0 : lags[lags.length * 9 / 10];
   }
 
-  /** The lag of the slowest shard, whose reads fail if it falls far behind. */
+  /**
+   * The lag of the slowest shard, whose reads fail if it falls far behind. A clogged node catches
+   * up between its pauses, but has yet to do the work of its removals.
+   */
   public long slowestLag(StoreLedger ledger) {
-    return Arrays.stream(servingLags(ledger, _ -> true)).max().orElse(0);
+    boolean isClogged =
+        members.values().stream().anyMatch(member -> member.isClogged && isReporting(member));
+    return Arrays.stream(servingLags(ledger, _ -> true))
+        .reduce(isClogged ? CLOGGED_LAG_MILLIS + slackMillis() : 0, Math::max);
   }
 
   /**
@@ -665,14 +683,14 @@ public final class Fleet {
 
   /** What a shard's copies say that they lack, and which of them stand still. */
   public Stream<String> shortages(int shard) {
-    long outdated = lackingViews(shard);
+    long outdated = lackingViews(shard) | where(shard, copy -> copy.member.isOutdated);
     long still = stalled(shard) & reachable(shard) & ~outdated;
     return Stream.concat(
             Arrays.stream(copies[shard]).map(Copy::shortage),
             Stream.of(
                 outdated == 0
                     ? ""
-                    : "an earlier release, which lacks the enabled views, runs on %s: upgrade it"
+                    : "an earlier release, which cannot build this copy, runs on %s: upgrade it"
                         .formatted(names(shard, outdated)),
                 still == 0
                     ? ""

@@ -23,6 +23,11 @@ A node on an old or empty disk gets the claim on the word of two owners, so a re
 
 It costs each log node one small read, upload and sync every 10 seconds, a new kind of object, and call 237. After a restore of all log nodes, an operator must delete the claims before the archive is erased again. Local files are erased meanwhile.
 
+At first, an owner abroad was a witness while its archive's setting was unchanged. An independent test, by a model, gave a copy's west its own archive at the same path, and it vouched for the east.
+Claims now carry the time of the cluster's first one, and an owner with a later time is no witness (`copys_west_vouches_for_its_east_on_the_originals_archive`).
+
+**Still open:** a copy's uploads can bring purged texts into the original's archive, which stay until its next purge or pass (`copy_puts_purged_texts_into_the_originals_archive`).
+
 Two other designs were dropped. New keys for erased objects would need the old ones deleted, which is the same harm. A claim that is bound to the machine's boot would be lost in every power failure.
 
 Two copies still pass for the original. One is of a cluster that has never run 0.9.2, whose archive has no claims. The other has the same disk images and host names, while the original stays stopped. Nothing that a node can see tells that from a restart.

@@ -20,6 +20,10 @@ The delete has its post's identity, so it takes no id from the author, and it ra
 Each erased event in a range costs one look-up in the post directory. A post is shown from the restored stores until something reads its part of the archive.
 A data center that went back alone may save such a delete just before the real one arrives, which changes no answer.
 
+An independent test, by a model, showed that nodes of 0.9.1 counted these deletes. So none is saved while a log node answers as an earlier release, and the range then goes out as it did (`implied_delete_counts_on_a_side_that_is_not_yet_upgraded`). An earlier node that is silent is not noticed.
+
+**Still open:** the export that finds such a post has its delete once for each range with the post or an edit, and the next `--since` has it again (`export_repeats_an_implied_delete`). Failing that export instead would take one try for each range.
+
 Treating an erased event as deleted, with no event in the log, was dropped: the restored copies would never have heard of it.
 
 ## Test

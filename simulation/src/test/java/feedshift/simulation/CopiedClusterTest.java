@@ -42,14 +42,18 @@ class CopiedClusterTest {
   }
 
   @Test
-  void aRestoredClusterErasesOnceTheClaimsAreDeleted() {
+  void aRestoredClusterErasesOnlyWhereTheClaimsAreDeleted() {
     purgeOnOldSnapshots();
     run.cluster().archive.keys().stream()
         .filter(key -> key.contains("claims-of-east"))
         .forEach(run.cluster().archive::delete);
     Purges.await(run.cluster(), run.app(), EAST);
     run.assertNoText(EAST);
-    run.purgeAndSearch(WEST);
+
+    // These owners are new, so they say nothing about whose the other side's archive is.
+    run.app().answer(WEST, Purges.START);
+    run.seconds(8);
+    assertThat(run.admin(WEST, "purge").text()).contains("running", "claims-of-west");
   }
 
   @Test

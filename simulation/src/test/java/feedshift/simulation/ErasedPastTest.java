@@ -5,6 +5,7 @@ import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
 import feedshift.simhost.SimDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -61,5 +62,13 @@ class ErasedPastTest {
     run.delete(EAST);
     run.seconds(2);
     assertThat(run.app().counter(EAST, user, "deletes")).isOne();
+  }
+
+  @Test
+  void noDeleteIsSavedWhileALogNodeWouldCountIt() {
+    int old = run.cluster().nodes(WEST, Role.LOG)[0];
+    run.cluster().kill(old);
+    run.world().boot(old, _ -> {});
+    assertThat(run.admin(EAST, "export").text()).contains("erased").doesNotContain("delete");
   }
 }

@@ -18,7 +18,7 @@ public final class ImpliedDelete {
         erased.actor(), post, TIME, EventType.DELETE, erased.actor(), post, 0, null, null);
   }
 
-  static boolean is(EventView event) {
+  public static boolean is(EventView event) {
     return event.time() == TIME && event.type() == EventType.DELETE && event.id() == event.post();
   }
 }

@@ -14,9 +14,10 @@ import feedshift.runtime.NewerFormat;
  * @param stamp rises with each renewal
  * @param location a hash of the archive's location
  * @param identity a hash of the archive's identity
- * @param abroad a hash of the other data center's archive setting
+ * @param founding when the first node of its cluster made a claim with no witness, in Unix
+ *     milliseconds
  */
-record Claim(long holder, long stamp, long location, long identity, long abroad) {
+record Claim(long holder, long stamp, long location, long identity, long founding) {
   static final int BYTES = 2 * Integer.BYTES + 5 * Long.BYTES;
   private static final int VERSION = 1;
 
@@ -32,13 +33,13 @@ record Claim(long holder, long stamp, long location, long identity, long abroad)
 
   byte[] encode() {
     ByteWriter out = new ByteWriter().putInt(0).putInt(VERSION).putLong(holder).putLong(stamp);
-    byte[] bytes = out.putLong(location).putLong(identity).putLong(abroad).toArray();
+    byte[] bytes = out.putLong(location).putLong(identity).putLong(founding).toArray();
     Bytes.setInt(bytes, 0, checksum(bytes));
     return bytes;
   }
 
-  Claim at(long newStamp) {
-    return new Claim(holder, newStamp, location, identity, abroad);
+  Claim at(long newStamp, long newFounding) {
+    return new Claim(holder, newStamp, location, identity, newFounding);
   }
 
   /** A claim that was copied to another archive does not hold there. */

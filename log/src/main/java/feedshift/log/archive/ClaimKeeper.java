@@ -1,6 +1,5 @@
 package feedshift.log.archive;
 
-import feedshift.core.config.ArchiveConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
@@ -16,7 +15,10 @@ import feedshift.runtime.archive.Archive.Ownership;
 import feedshift.runtime.archive.Archived;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,8 +38,8 @@ public final class ClaimKeeper {
   public static final Method<Method.None, Standing> ASK =
       Method.of(237, "owns_archive", Method.None.class, Standing.class);
 
-  /** The location is as in a {@link Claim}. */
-  public record Standing(boolean isOwner, long location) {}
+  /** The founding is as in a {@link Claim}. */
+  public record Standing(boolean isOwner, long founding) {}
 
   /** The highest stamp that this data folder has used. */
   public record Saved(long stamp) {}
@@ -57,6 +59,7 @@ public final class ClaimKeeper {
   private final Archive archive;
   private final Loop loop;
   private volatile long savedStamp;
+  private volatile long founding = Long.MAX_VALUE;
   private int refusedRounds;
 
   private ClaimKeeper(Host host, Layout layout, Archive archive) {
@@ -75,8 +78,7 @@ public final class ClaimKeeper {
     host.serve(
         ASK,
         (_, _) ->
-            CompletableFuture.completedFuture(
-                new Standing(archive.isOwned(), hash(archive.location()))));
+            CompletableFuture.completedFuture(new Standing(archive.isOwned(), keeper.founding)));
     keeper.loop.execute(keeper::round);
   }
 
@@ -95,15 +97,17 @@ public final class ClaimKeeper {
         CompletableFuture.supplyAsync(this::look, archive.threads())
             .thenComposeAsync(
                 found ->
-                    countWitnesses(found)
+                    foundingsOfOwners()
                         .thenApplyAsync(
-                            count -> count >= found.neededWitnesses() && renew(found),
+                            owners -> found.isProvenBy(owners) && renew(found, owners),
                             archive.threads()),
                 loop)
             .whenCompleteAsync(this::endRound, loop);
   }
 
   private void endRound(@Nullable Boolean isOwner, @Nullable Throwable failure) {
+    // Nodes that have claimed at the same time must soon agree on the earliest founding.
+    boolean isSettled = archive.isOwned() && Boolean.TRUE.equals(isOwner);
     if (isOwner == null) {
       // The probe reports an archive that fails.
       LOG.debug("The archive's claim cannot be renewed", failure);
@@ -116,42 +120,51 @@ public final class ClaimKeeper {
       LOG.warn("This node erases nothing in the archive, since {}", refusal(archive, home));
       archive.setOwnership(Ownership.FOREIGN);
     }
-    loop.schedule(Boolean.TRUE.equals(isOwner) ? RENEWAL : RETRY, this::round);
+    loop.schedule(isSettled ? RENEWAL : RETRY, this::round);
   }
 
-  /** The claim that this node would make, and the one that the archive has for its name. */
-  private record Found(Claim own, @Nullable Claim held, long neededWitnesses) {
+  /**
+   * The claim that this node would make, and the one that the archive has for its name.
+   *
+   * @param latestFounding an owner with a later one is no witness. It is of a copy, which has been
+   *     given another archive for only some of its nodes
+   */
+  private record Found(Claim own, @Nullable Claim held, int neededWitnesses, long latestFounding) {
     boolean isOwn() {
       return held != null && held.holder() == own.holder() && held.stamp() <= own.stamp();
+    }
+
+    boolean isProvenBy(List<Long> owners) {
+      return owners.stream().filter(it -> it <= latestFounding).count() >= neededWitnesses;
     }
   }
 
   private Found look() {
-    ArchiveConfig abroad = layout.config().archiveOf(home.other());
     Claim own =
         new Claim(
             hash(layout.node(host.node()).host() + " " + file().disk().identity()),
             savedStamp,
             hash(archive.location()),
             hash(archive.identity()),
-            abroad == null ? 0 : hash(abroad.endpoint() + " " + abroad));
-    Found found = new Found(own, read(host.node(), own), 0);
-    if (found.isOwn()) {
+            founding);
+    Claim held = read(host.node(), own);
+    Found found = new Found(own, held, 0, 0);
+    if (found.isOwn() || (held == null && archive.isOwned())) {
       return found;
     }
-    if (found.held() != null) {
-      return new Found(own, found.held(), WITNESSES);
+    if (held != null) {
+      return new Found(own, held, WITNESSES, held.founding());
     }
-    if (archive.isOwned()) {
-      return found;
-    }
-    // Otherwise two nodes that were added to a copy would be witnesses for all its others.
-    long claimsOfPeers =
+    // A node that is added to a copy must not erase the objects of former holders.
+    List<Long> ofPeers =
         Arrays.stream(layout.nodes(home, Role.LOG))
-            .filter(node -> node != host.node() && read(node, own) != null)
+            .filter(node -> node != host.node())
+            .mapToObj(node -> read(node, own))
+            .filter(Objects::nonNull)
             .limit(WITNESSES)
-            .count();
-    return new Found(own, null, claimsOfPeers);
+            .map(Claim::founding)
+            .toList();
+    return new Found(own, null, ofPeers.size(), ofPeers.stream().reduce(0L, Math::max));
   }
 
   private @Nullable Claim read(int node, Claim own) {
@@ -165,36 +178,31 @@ public final class ClaimKeeper {
     }
   }
 
-  /** A copy may have been given an archive of its own for only some nodes, which do not count. */
-  private CompletableFuture<Integer> countWitnesses(Found found) {
-    CompletableFuture<Integer> count = CompletableFuture.completedFuture(0);
-    if (found.neededWitnesses() == 0) {
-      return count;
-    }
-    boolean isAbroadUnchanged =
-        found.held() != null && found.held().abroad() == found.own().abroad();
-    for (Dc dc : isAbroadUnchanged ? Dc.values() : new Dc[] {home}) {
-      for (int node : layout.nodes(dc, Role.LOG)) {
-        CompletableFuture<Boolean> isWitness = new CompletableFuture<>();
-        loop.call(
-            node,
-            ASK,
-            Method.NONE,
-            RETRY,
-            it ->
-                isWitness.complete(
-                    node != host.node()
-                        && it.isOwner()
-                        && (dc != home || it.location() == found.own().location())),
-            _ -> isWitness.complete(false));
-        count = count.thenCombine(isWitness, (sum, counts) -> counts ? sum + 1 : sum);
-      }
-    }
-    return count;
+  private CompletableFuture<List<Long>> foundingsOfOwners() {
+    List<Long> foundings = new ArrayList<>();
+    CompletableFuture<?>[] answers =
+        Arrays.stream(Dc.values())
+            .flatMapToInt(dc -> Arrays.stream(layout.nodes(dc, Role.LOG)))
+            .filter(node -> node != host.node())
+            .mapToObj(node -> ask(node, foundings))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(answers).thenApply(_ -> foundings);
+  }
+
+  private CompletableFuture<Boolean> ask(int node, List<Long> foundings) {
+    CompletableFuture<Boolean> isOwner = new CompletableFuture<>();
+    loop.call(
+        node,
+        ASK,
+        Method.NONE,
+        RETRY,
+        it -> isOwner.complete(it.isOwner() && foundings.add(it.founding())),
+        _ -> isOwner.complete(false));
+    return isOwner;
   }
 
   /** Returns whether the node is the owner now. A disk that fails costs no claim that it has. */
-  private boolean renew(Found found) {
+  private boolean renew(Found found, List<Long> owners) {
     long last = Math.max(savedStamp, found.held() == null ? 0 : found.held().stamp());
     // After an operator has deleted the claim, the clock still puts this stamp above the old ones.
     long stamp = Math.max(last + 1, host.wallMillis());
@@ -205,7 +213,9 @@ public final class ClaimKeeper {
       return found.isOwn();
     }
     savedStamp = stamp;
-    archive.putSmall(nameOf(host.node()), found.own().at(stamp).encode());
+    long known = found.held() == null ? Math.min(founding, stamp) : found.held().founding();
+    founding = owners.stream().reduce(known, Math::min);
+    archive.putSmall(nameOf(host.node()), found.own().at(stamp, founding).encode());
     return true;
   }
 

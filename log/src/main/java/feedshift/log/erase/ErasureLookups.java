@@ -4,6 +4,7 @@ import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.event.ErasedText;
+import feedshift.core.event.Event;
 import feedshift.core.event.EventView;
 import feedshift.core.event.ImpliedDelete;
 import feedshift.log.partition.Partition;
@@ -13,7 +14,10 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Refused;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -58,15 +62,19 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
           erases ? texts.deletedIds(query.from(), range.reached(), limit) : LongSet.of();
       ByteWriter out = new ByteWriter(range.events().length);
       ByteWriter erased = new ByteWriter();
+      Set<Event> implied =
+          new TreeSet<>(Comparator.comparingLong(Event::actor).thenComparingLong(Event::id));
       EventView event = new EventView();
       for (ByteReader in = new ByteReader(range.events()); in.hasRemaining(); ) {
-        if (event.wrapNext(in).isErased() && !texts.isDead(event, query.to())) {
+        if (event.wrapNext(in).isErased()
+            && !texts.isDead(event, query.to())
+            && texts.isDead(event, end)) {
           if (texts.isDead(event, horizon)) {
             throw new Refused(
                 Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
           }
           // The log had lost this delete, and has saved it again only after the export's cut.
-          ImpliedDelete.of(event).writeSized(out);
+          implied.add(ImpliedDelete.of(event));
         }
         boolean mayBeDead =
             erases && event.hasText() && (!event.type().isPost() || deleted.contains(event.id()));
@@ -77,6 +85,7 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
           out.putSized(event.array(), event.offset(), event.length());
         }
       }
+      implied.forEach(delete -> delete.writeSized(out));
       return new LogApi.Events(range.reached(), out.toArray());
     });
   }

@@ -9,6 +9,7 @@ import feedshift.simhost.SimObjectStore.State;
 import feedshift.simhost.SimWorld;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ArchiveProbeTest {
@@ -31,6 +32,17 @@ class ArchiveProbeTest {
 
     upload();
     assertThat(down()).isZero();
+  }
+
+  @Test
+  void anArchiveThatRefusesAClaimIsDown() {
+    ArchiveProbe.start(host, archive);
+    world.runFor(Duration.ofSeconds(1));
+    store.setState(State.DOWN);
+    var _ =
+        CompletableFuture.runAsync(() -> archive.putSmall("claim", new byte[1]), archive.threads());
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(down()).isOne();
   }
 
   private void upload() {

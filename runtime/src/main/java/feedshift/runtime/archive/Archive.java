@@ -118,7 +118,13 @@ public final class Archive {
   /** Writes such an object, and does not read it back. */
   public void putSmall(String name, byte[] content) {
     requireOwnThread(name);
-    store.put(pathOf(name), Source.of(content), content.length);
+    try {
+      store.put(pathOf(name), Source.of(content), content.length);
+    } catch (UncheckedIOException e) {
+      failedUploads.put(name, host.nanoTime());
+      throw e;
+    }
+    failedUploads.remove(name);
   }
 
   /** How often a read has found an object missing or damaged. */

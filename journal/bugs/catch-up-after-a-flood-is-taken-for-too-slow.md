@@ -24,4 +24,4 @@ Slowing live writes in a partition was not taken again, since a failover must no
 
 ## Test
 
-Three new cases of `CatchUpTest` fail without the fix. The script passed, with a catch-up of 29 s.
+Three new cases of `CatchUpTest` fail without the fix. The script passed in both of its runs, with catch-ups of 29 and 30 s.

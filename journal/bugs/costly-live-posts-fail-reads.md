@@ -1,4 +1,4 @@
-# A flood of costly live posts failed others' reads
+# A flood of costly live posts failed others' reads (partly fixed)
 
 ## Found by
 
@@ -21,8 +21,14 @@ The standard workload has 44.5 followers, so it keeps its weights.
 
 The callers saved 70,400 posts in 40 s, where they had saved 100,500. Other users' posts on the same gateway count for more too while a flood lasts.
 
-Stores that cannot apply the sized peak can still fall behind the other side's live writes. On four busy cores they come close: the west trailed by up to 2.6 s.
+## What is left
+
+On four busy cores the script passed once and failed once, with one refused read. The west then trailed by 4.7 s in the flood's first six seconds, and by at most 1.6 s afterwards.
+The likely cause is that the callers' first 6,000 posts are saved before the first sample is back. Counting unsampled posts as costly was not taken, since it would slow ordinary traffic whenever the stores do not answer.
+
+Mirrored posts are still weighed by their number. In two runs of `many_live_writers_outlast_a_partitions_catch_up`, the east trailed by over 4 s after it had admitted some 400 posts of the west, whose authors had gained 9,500 followers each.
+That script does not read in the east.
 
 ## Test
 
-`WriteFlowTest.postsForManyFollowersCountTowardThePeakByTheirCost`, and `faults/costly_live_posts_fail_reads.py`. Both fail without the fix.
+`WriteFlowTest.postsForManyFollowersCountTowardThePeakByTheirCost`, and `faults/costly_live_posts_fail_reads.py`. Both fail without the fix, and the script still does at times.

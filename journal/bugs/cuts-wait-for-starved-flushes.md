@@ -40,6 +40,8 @@ These are single runs of `import_that_turns_dear_delays_others`, on four cores o
 | the fix: at 1.4 windows, doubling in 30 s | 168 | 1.6 | 0 |
 
 The first two changes alone ended the regular standstills, but left the cores no rest at all, and control then lost its leader.
+`live_batches_fail_reads_abroad` passed once before and once after. Its highest lag fell from 3.3 s to 0.9, but its callers also saved 790,000 follows in place of 1,312,000, so the two runs are not alike.
+
 My first guess was that the mirror admits too much into a cut, since it goes by counts. The traces showed that it had stopped admitting in time.
 
 ## Test

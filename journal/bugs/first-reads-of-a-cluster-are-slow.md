@@ -83,15 +83,16 @@ Every other promise held in all four. Next to try are a rehearsal of appends and
 
 ## Where the time goes in 0.9.1
 
-Seed 1799481684 ran on four cores of a machine with a load average of over 200, while each thread's processor time was sampled.
+Seed 1799481684 ran on four cores of a machine with a load average of over 100, while each thread's processor time was sampled.
 
 | calls a second | the cores' use in the first 6 s | median read in each of the first 8 s, ms | slowest, ms |
 | --- | --- | --- | --- |
 | 300, the default | 94% | 80 to 264 | 816 |
 | 300 | 90% | 112 to 278 | 1,223, so the run failed |
+| 300 | 96% | 84 to 550 | 1,620, so the run failed |
 | 100 | 92% | 29 to 82 | 290 |
 
-**Readiness is not what is missing: the cores are full.** The first second was among the best, and the cores stayed full until the first fault. The slowest reads came when `chaos` began its first move, in the third second, and waited at every stage.
+**Readiness is not what is missing: the cores are full.** The first second was among the best, and the cores stayed full until the first fault. The slowest reads came from the third to the seventh second, in the first move of `chaos`, and waited at every stage.
 
 No thread stands out. The client takes a fifth of the time, the log and control nodes a third, and all nodes' compilers about a tenth. A third of the calls took as much of the cores, so most of the cost is that of each cut and each message.
 In that run the longest stop of a process was 81 ms, which rules out collections.

@@ -168,6 +168,25 @@ class ChosenIdsTest {
     }
   }
 
+  /** It is expected to fail, and is skipped while it does. */
+  @Test
+  void otherPostsLikersCostAFirstReadNothing() {
+    List<Event> likes = likesOfOneRow(20_000);
+    ViewsRig rig = rig(ONE, Derivation.of(View.LIKES).tables(), likes);
+    rig.advance(View.LIKES, 0, rig.end, Workspace.IN_MEMORY);
+    var list =
+        Likes.LIKERS.stretchOf(0, likes.getFirst().subject(), likes.getFirst().post(), null, 3);
+
+    try (Snapshot cells = rig.newest(0)) {
+      assertThat(
+              Switches.read(
+                  cells, Likes.LIKERS.lists(), list, ReadBudget.usual(), KnownStretches.NONE))
+          .hasSize(1);
+    } catch (ReadBudget.Exceeded _) {
+      Assumptions.abort("a known bug: see journal/bugs/other-posts-likers-shut-a-list.md");
+    }
+  }
+
   @Test
   void likesThatShareARowHaveOneDigestInAnySharding() {
     List<Event> likes = likesOfOneRow(20);

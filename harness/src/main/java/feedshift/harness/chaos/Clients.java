@@ -86,6 +86,7 @@ final class Clients {
 
   void readEverything() {
     FinalReads reads = traffic.finalReads();
+    reads.addReadsPastHotSets();
     Runnable reader =
         () ->
             repeat(

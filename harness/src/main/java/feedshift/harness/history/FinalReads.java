@@ -47,6 +47,11 @@ public final class FinalReads {
     add(Call.EXPORT_PATH);
   }
 
+  /** A hot set can hide a wrong store, so this has every post read from the stores too. */
+  public void addReadsPastHotSets() {
+    World.USERS.forEach(user -> add("/v1/users/" + user + "/posts?" + Call.PAST_HOT_SETS));
+  }
+
   /** Empty while the rest depends on calls that are out. */
   public Optional<Call> next() {
     if (waiting.isEmpty()) {

@@ -18,10 +18,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the calls of {@code abandon}, {@code refill} and {@code vouch}, and outlasts any storm. */
 final class SideCommands {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration VERDICT_WAIT = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(250);
 
   private final Cluster cluster;
@@ -87,7 +89,7 @@ final class SideCommands {
   /** Returns the lineage that the data center is to have. */
   long orderRefill(Dc dc) {
     DcState source = awaitState(dc.other(), DcState::isServing);
-    DcState before = hasControlData(dc) ? awaitState(dc, _ -> true) : null;
+    DcState before = hasControlData(dc) ? stateOfLost(dc) : null;
     return order(dc, DcApi.RefillOrder.draw(world.random(), source, before).lineage());
   }
 
@@ -166,6 +168,14 @@ final class SideCommands {
   private boolean hasControlData(Dc dc) {
     return Arrays.stream(cluster.nodes(dc, Role.CONTROL))
         .allMatch(node -> insist(node, DcApi.HOLDS_LOG, Method.NONE).holdsLog());
+  }
+
+  /** Its control may have no data, although its nodes have logs. */
+  private @Nullable DcState stateOfLost(Dc dc) {
+    long end = world.nanoTime() + VERDICT_WAIT.toNanos();
+    List<DcState> found = new ArrayList<>();
+    await(() -> state(dc).map(found::add).isPresent() || world.nanoTime() > end, () -> "");
+    return found.isEmpty() ? null : found.getFirst();
   }
 
   private boolean waitsForWitness(Dc dc) {

@@ -420,7 +420,8 @@ final class Warden {
         ledger.views(),
         !isChecked,
         origin.halt() == null || unstoppedAt == null ? 0 : Math.max(1, now() - unstoppedAt),
-        ledger.viewsAbroad());
+        ledger.viewsAbroad(),
+        !leads);
   }
 
   /** The optional views that the other data center last said it has, if it serves. */

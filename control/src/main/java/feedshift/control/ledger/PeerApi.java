@@ -52,6 +52,7 @@ public final class PeerApi {
    * @param isUnchecked whether it waits for a witness or an operator to confirm its disks
    * @param stoppedMillis how long ago it saw its data center stop, or 0 if it has not seen that
    * @param callersViews the caller's side's, as it has them on record
+   * @param isFollower whether it does not lead, and so may lack the newest records
    */
   public record Introduction(
       Origin origin,
@@ -66,7 +67,8 @@ public final class PeerApi {
       ViewApi.@Nullable States views,
       boolean isUnchecked,
       long stoppedMillis,
-      ViewApi.@Nullable States callersViews) {
+      ViewApi.@Nullable States callersViews,
+      boolean isFollower) {
     /** That of a side which knows none of the caller's views. */
     public Introduction(
         Origin origin,
@@ -94,7 +96,8 @@ public final class PeerApi {
           views,
           isUnchecked,
           stoppedMillis,
-          null);
+          null,
+          false);
     }
   }
 

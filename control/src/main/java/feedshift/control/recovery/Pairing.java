@@ -67,12 +67,13 @@ public final class Pairing {
   /**
    * Whether the other's silence about a loss shows that there is none. One that is new, foreign or
    * being refilled has seen nothing of this side, and one that has stopped has seen nothing since.
-   * So it must not have stopped before this replica started on its disks.
+   * So it must not have stopped before this replica started on its disks. A follower may lag.
    */
   public static boolean isWitness(Origin own, Introduction other, long millisSinceStart) {
     Origin theirs = other.origin();
     boolean hasStoppedSince = other.stoppedMillis() > 0 && other.stoppedMillis() < millisSinceStart;
     return arePaired(own, theirs)
+        && !other.isFollower()
         && (theirs.isServing() || (hasStoppedSince && !theirs.isLeftBehind()));
   }
 
@@ -132,10 +133,11 @@ public final class Pairing {
 
   /** An abandonment calls off the refill that was under way, so only a new one ends it. */
   private boolean isAskedForARefill() {
+    boolean isSurelyNew = theirs.isNewRefill() && !other.isFollower();
     return isNamed()
         && !names()
         && theirs.phase() == Phase.REFILLING
-        && (theirs.isNewRefill() || !(DcState.isAbandoned(own.peer()) || own.isLeftBehind()));
+        && (isSurelyNew || !(DcState.isAbandoned(own.peer()) || own.isLeftBehind()));
   }
 
   /** What the replaced data center had witnessed is gone with it. */

@@ -60,6 +60,6 @@ A store's report has one more field, which older releases skip. While a node nee
 | also wait for an eighth of the reserve | failed, with a read of 1.7 s. Its trace showed the second cause |
 | join feeds before emptying pages, or empty only the sparsest | in a model of the store, 7% fewer rounds at best, and several ran out of pages. Not kept |
 | both fixes | no read took over 0.1 s in three runs. One of them, beside a build on the same cores, still failed, since a pause on top of a lag made that 2 s |
-| begin a pause only within a cut of the newest | see `CompactionPauseTest.aPauseDoesNotAddToALag` |
+| begin a pause only within a cut of the newest | passed three runs of three. Its test is `CompactionPauseTest.aPauseDoesNotAddToALag` |
 
 `SlowShardTest.aCloggedListNodeSlowsImportsAlthoughItKeepsUp` and `LastPagesTest.noCompactorTakesTheLastPagesOfARunThatOthersWaitFor` cover the report and the kept pages. Only the script covers the 0.4 s.

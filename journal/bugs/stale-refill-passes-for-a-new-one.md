@@ -18,6 +18,7 @@ A sweep of the simulation's overlapping procedures.
 
 **Not fixed, and no fix was tried.** The order would have to name the source's state, and the source to record when its peer last changed. That changes the order's file, the mark of a refill, control's origin and the model in `PairingTest`.
 Putting the source's version into the lineage would spare the formats, but an earlier release's lineages could not be told from such ones.
+A third way is untried too: a control node that starts on such disks could wait until `refill` is run again. That needs no format, but a refill would no longer go on by itself after an early restart.
 
 The random runs take no copy of the disks at such a moment, and expect an abandonment to hold only against a refill that was accepted.
 

@@ -173,8 +173,6 @@ def confirmed(body: bytes) -> int:
 
 def begin() -> None:
     db.set(STAGE, "copying", nx=True)
-    if db.get(STAGE) != "copying":
-        sys.exit(f"this move has ended. To begin another, to a new and empty cluster, first stop the relay and delete {STAGE} and {OUTBOX}")
 
 
 def end() -> None:

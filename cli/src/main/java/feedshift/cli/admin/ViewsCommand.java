@@ -60,7 +60,8 @@ public final class ViewsCommand {
       throws InterruptedException {
     List<Gateways> chosen = sides.open(wait.patience());
     for (Gateways side : chosen) {
-      enableIn(side, view);
+      side.post(
+          PATH + "/" + view + "/enable", "application/json", new byte[0], PurgeCommand::statusIn);
     }
     if (!wait.isOn) {
       System.out.println(
@@ -75,12 +76,6 @@ public final class ViewsCommand {
       }
     }
     System.out.println("The view " + view + " serves.");
-  }
-
-  /** It changes nothing if the view is enabled already. */
-  public static void enableIn(Gateways side, View view) throws InterruptedException {
-    side.post(
-        PATH + "/" + view + "/enable", "application/json", new byte[0], PurgeCommand::statusIn);
   }
 
   private static void await(View wanted, Gateways side, Duration patience, ProgressLine progress)

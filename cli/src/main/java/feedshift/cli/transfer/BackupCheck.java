@@ -1,6 +1,5 @@
 package feedshift.cli.transfer;
 
-import feedshift.core.config.View;
 import feedshift.core.event.ExportStamp;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -67,11 +66,6 @@ final class BackupCheck {
 
   long events() {
     return events;
-  }
-
-  /** The views that any of the exported clusters had. */
-  List<View> views() {
-    return starts.stream().flatMap(start -> start.stamp.views().stream()).distinct().toList();
   }
 
   boolean hasStamps() {

@@ -1,14 +1,11 @@
 package feedshift.core.event;
 
-import feedshift.core.config.View;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.NewerFormat;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +35,8 @@ public record ExportStamp(int version, @Nullable Start start, @Nullable End end)
    * @param since the {@link #fingerprint} of the position that it goes on from
    * @param position where it ends
    * @param millis when it began, by the gateway's clock
-   * @param views those that were enabled. Releases up to 0.9.1 neither write nor read them
    */
-  public record Start(int since, String position, long millis, List<View> views) {
-    public Start(int since, String position, long millis) {
-      this(since, position, millis, List.of());
-    }
-  }
+  public record Start(int since, String position, long millis) {}
 
   /**
    * The end of an export.
@@ -105,9 +97,6 @@ public record ExportStamp(int version, @Nullable Start start, @Nullable End end)
     if (end != null) {
       out.putInt(end.position).putVarLong(end.events).putLong(end.checksum);
     }
-    if (start != null && !start.views.isEmpty()) {
-      out.putVarLong(start.views.stream().mapToLong(view -> 1L << view.ordinal()).sum());
-    }
     for (byte each : out.putInt(Bytes.checksum(out.array(), 0, out.size())).toArray()) {
       for (int bit = Byte.SIZE - 1; bit >= 0; bit--) {
         line.putByte((each >> bit & 1) == 0 ? ' ' : '\t');
@@ -138,20 +127,13 @@ public record ExportStamp(int version, @Nullable Start start, @Nullable End end)
     NewerFormat.check("the export", version, VERSION);
     int parts = in.getByte();
     Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
-    Start start =
+    return new ExportStamp(
+        version,
         (parts & HAS_START) == 0
             ? null
-            : new Start(in.getInt(), base64.encodeToString(in.getSized()), in.getSignedVarLong());
-    End end =
+            : new Start(in.getInt(), base64.encodeToString(in.getSized()), in.getSignedVarLong()),
         (parts & HAS_END) == 0
             ? null
-            : new End(in.getInt(), in.getVarLong(), version < 2 ? 0 : in.getLong());
-    if (start != null && in.hasRemaining()) {
-      long bits = in.getVarLong();
-      List<View> views =
-          Arrays.stream(View.values()).filter(view -> (bits >> view.ordinal() & 1) != 0).toList();
-      start = new Start(start.since, start.position, start.millis, views);
-    }
-    return new ExportStamp(version, start, end);
+            : new End(in.getInt(), in.getVarLong(), version < 2 ? 0 : in.getLong()));
   }
 }

@@ -4,9 +4,7 @@ import feedshift.core.api.Cut;
 import feedshift.core.api.DcState;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
-import feedshift.core.api.ViewApi;
 import feedshift.core.config.Layout;
-import feedshift.core.config.View;
 import feedshift.core.event.ExportStamp;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Response;
@@ -157,13 +155,7 @@ public final class Export implements VisibleCuts.Reader {
     long[] from = since == null ? new long[layout.streams()] : since.positions();
     int follows =
         since == null ? ExportStamp.FROM_THE_START : ExportStamp.fingerprint(since.encode());
-    var seen = node.status().latest();
-    List<View> views =
-        Arrays.stream(View.values())
-            .filter(view -> seen != null && seen.status().of(view).phase() != ViewApi.Phase.OFF)
-            .toList();
-    ExportLines lines =
-        new ExportLines(new ExportStamp.Start(follows, position, startMillis, views));
+    ExportLines lines = new ExportLines(new ExportStamp.Start(follows, position, startMillis));
     exchange.session().saw(cut);
     Response response =
         Response.streamed(

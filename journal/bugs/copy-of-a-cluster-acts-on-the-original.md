@@ -27,6 +27,7 @@ At first, an owner abroad was a witness while its archive's setting was unchange
 Claims now carry the time of the cluster's first one, and an owner with a later time is no witness (`copys_west_vouches_for_its_east_on_the_originals_archive`).
 
 **Still open:** a copy's uploads can bring purged texts into the original's archive, which stay until its next purge or pass (`copy_puts_purged_texts_into_the_originals_archive`).
+Refusing those uploads would fill the disks of a restored cluster. An untried design has a node without a claim change a marker before and after each upload. The owner adds the marker to `Eraser.coverage`, and so repeats its last purge. A long drill would then keep the original reading its whole archive.
 
 Two other designs were dropped. New keys for erased objects would need the old ones deleted, which is the same harm. A claim that is bound to the machine's boot would be lost in every power failure.
 

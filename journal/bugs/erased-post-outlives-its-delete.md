@@ -22,10 +22,15 @@ A data center that went back alone may save such a delete just before the real o
 
 An independent test, by a model, showed that nodes of 0.9.1 counted these deletes. So none is saved while a log node answers as an earlier release, and the range then goes out as it did (`implied_delete_counts_on_a_side_that_is_not_yet_upgraded`). An earlier node that is silent is not noticed.
 
-**Still open:** the export that finds such a post has its delete once for each range with the post or an edit, and the next `--since` has it again (`export_repeats_an_implied_delete`). Failing that export instead would take one try for each range.
+The same test noted that an app's own delete with that identity and time was never counted. `POST /v1/events` now refuses it. The refusal names `time`, so an import sends an exported one to the restore call. One that a gateway of an earlier release has accepted still raises no counter.
+
+An export also had the delete once for each range with the post or an edit. The gateway now remembers the implied deletes of a running export, at about 100 bytes each, and writes each once.
+
+**Still open:** the next `--since` has that delete again, since it is saved after the export's cut (`export_repeats_an_implied_delete`). Failing the first export instead would take one try for each range, and without the line it could not be imported.
+The next piece cannot leave the delete out, since a position does not say whether its export had the post erased or whole.
 
 Treating an erased event as deleted, with no event in the log, was dropped: the restored copies would never have heard of it.
 
 ## Test
 
-`ErasedPastTest`.
+`ErasedPastTest` and `ImpliedDeletesTest`.

@@ -19,6 +19,11 @@ public final class ImpliedDelete {
   }
 
   public static boolean is(EventView event) {
-    return event.time() == TIME && event.type() == EventType.DELETE && event.id() == event.post();
+    return event.type() == EventType.DELETE && is(event.time(), event.id(), event.post());
+  }
+
+  /** Whether a delete with these fields is one. */
+  public static boolean is(long time, long id, long post) {
+    return time == TIME && id == post;
   }
 }

@@ -1,12 +1,17 @@
 package feedshift.gateway.export;
 
+import feedshift.core.event.Event;
 import feedshift.core.event.EventView;
 import feedshift.core.event.ExportStamp;
+import feedshift.core.event.ImpliedDelete;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.query.EventJson;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +23,11 @@ final class ExportLines {
   private static final int CHUNK_BYTES = 256 * 1024;
 
   private final ExportStamp.Start start;
+
+  /** The log adds a lost delete to each range that has its post or one of the edits. */
+  private final Set<Event> impliedDeletes =
+      new TreeSet<>(Comparator.comparingLong(Event::actor).thenComparingLong(Event::id));
+
   private long events;
   private long checksum;
 
@@ -25,19 +35,23 @@ final class ExportLines {
     this.start = start;
   }
 
-  /** Takes the next chunk's worth of sized events. */
+  /** Takes the next chunk's worth of sized events. The chunk is empty if all were repeats. */
   byte[] add(ByteReader in) {
     ByteWriter out = new ByteWriter();
     JsonOut json = new JsonOut();
     EventView event = new EventView();
-    for (; in.hasRemaining() && out.size() < CHUNK_BYTES; events++) {
+    while (in.hasRemaining() && out.size() < CHUNK_BYTES) {
+      if (ImpliedDelete.is(event.wrapNext(in)) && !impliedDeletes.add(event.toEvent())) {
+        continue;
+      }
       if (events > 0) {
         closeEvent(out, events == 1 ? new ExportStamp(start, null) : null).putByte('\n');
       }
-      EventJson.writeOpenEvent(json.clear(), event.wrapNext(in));
+      EventJson.writeOpenEvent(json.clear(), event);
       ByteBuffer line = json.view();
       out.put(line.array(), line.arrayOffset(), line.limit());
       checksum += ExportStamp.hash(line.array(), line.arrayOffset(), line.limit());
+      events++;
     }
     return out.toArray();
   }

@@ -3,6 +3,7 @@ package feedshift.gateway.parse;
 import feedshift.core.config.Layout;
 import feedshift.core.event.Event;
 import feedshift.core.event.EventType;
+import feedshift.core.event.ImpliedDelete;
 import feedshift.gateway.http.Decimals;
 import feedshift.gateway.http.Problem;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -269,6 +270,10 @@ public final class EventParser {
     }
     if ((present & EventField.USER.bit) != 0 && subject == actor) {
       throw invalid("user", "must not be the actor");
+    }
+    if (!takesErased && type == EventType.DELETE && ImpliedDelete.is(time, id, post)) {
+      // An import turns to the restore call if it is an exported event's time that is refused.
+      throw invalid("time", "is reserved in a delete that has its post's id: give it its own id");
     }
   }
 

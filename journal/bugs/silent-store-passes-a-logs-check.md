@@ -23,3 +23,5 @@ Gateways hear of the era with the visible cut. The cost is one call to a peer or
 
 The new timing made `PlantedBugsTest.aPositionSavedApartFromItsData` stop at seed 9, which passes without the plant. That plant also strips a copy's checksums, so the copy kept a fork, and the run failed with another message.
 The test now goes on past such a run, and still needs one that fails for the misplaced position.
+
+The first form of this fix stopped upgrades from 0.6.0 and earlier, which `UpgradeIT` showed. It took such a peer's refusal for one of another kind, and so waited for an era that never began. A replica now asks for the peer's release.

@@ -1,6 +1,7 @@
 package feedshift.log.recovery;
 
 import feedshift.core.api.DcApi.Verdict;
+import feedshift.core.config.NodeApi;
 import feedshift.log.partition.Partition;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
@@ -80,8 +81,23 @@ public final class Continuity {
             new Query(partition.number()),
             ASKING_GAP.multipliedBy(5),
             verdict -> hasWitness |= verdict.isTrue(),
-            refusal -> hasOlderPeer |= refusal.reason() == Refused.Reason.FAILED);
+            refusal -> {
+              if (refusal.reason() == Refused.Reason.NOT_READY) {
+                askForRelease(node);
+              }
+            });
       }
     }
+  }
+
+  /** An older release refuses just as a node does that is still starting. */
+  private void askForRelease(int node) {
+    loop.call(
+        node,
+        NodeApi.INFO,
+        Method.NONE,
+        ASKING_GAP.multipliedBy(5),
+        info -> hasOlderPeer |= info.isUpTo060(),
+        _ -> {});
   }
 }

@@ -4,7 +4,7 @@ One entry for each design decision: the problem, the options, what was measured 
 entry's figures are those of its time. The [docs](../docs/architecture.md) describe the present.
 
 [bugs](bugs) has a file for each bug that was found after release 0.4.0, and [runs-of-0.5.0](runs-of-0.5.0.md) what their fixes cost.
-[bugs-of-0.9.1](bugs-of-0.9.1.md) says which bugs of 0.9.0 are fixed, and which are not.
+[bugs-of-0.9.1](bugs-of-0.9.1.md) and [bugs-of-0.9.2](bugs-of-0.9.2.md) say which bugs those releases fix, and which they leave.
 
 ## The log
 

@@ -122,6 +122,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [review](review.md) | the code, read against what it relies on |
 | [changed-tests](changed-tests.md) | the tests that fixes changed, checked for their strictness |
 | [promises-in-the-docs](promises-in-the-docs.md) | where the docs promised less than the contract, or disagreed |
+| [limits-of-0.9.2](limits-of-0.9.2.md) | which of the stated limits are bugs, and the fixes left to try |
 | [one-node](one-node.md) | one node of each role is measured at its full-scale size, among stand-ins |
 | [cold-start](cold-start.md) | reads in a cluster's first seconds were slow on a starved machine |
 | [final-check](final-check.md) | the promises, checked again on fresh seeds |

@@ -168,3 +168,27 @@ A model that had not written a change gave each verdict.
 | `archive_move_keeps_a_log_node_unready` | follows the new steps for moving an archive | **weaker,** since those leave out its trigger |
 | `ShadowReadsTest`, the copy that falls behind | allows a lost transfer two timeouts, as the wire protocol does, and also checks the cut. It failed 2 of 40 seeds on 0.9.0, and 3 now | as strict on its purpose, but **up to 2.5 s looser on timing.** The old test was wrong |
 | `purge_skips_the_archive_of_a_called_off_log_node` | holds the new file back from one node, since its set-up raced with the move of the seat | the old set-up was wrong. The reader asked for a wait for that file, which it now has. It still fails on 0.9.0 |
+| `LostWritesTest` | runs its 500 seeds again with deeper losses | stricter. The old run draws the same steps. The new one left out two restores with no write between them |
+| `ViewScenariosTest`, `ExportChunksTest`, `ReadServiceTest`, `OldLogFoldersTest`, `RedisApp` | set-up moved into helpers for new cases, or only a comment changed | as strict. The old cases have the same steps and assertions |
+| `DevServer` | waits for no printed token if it was given one | as strict. Only a new case gives one |
+
+## Release 0.9.2
+
+A model that wrote none of these changes judged each changed or removed line by reading, and ran nothing.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the simulation's `Cluster`, at a node's start | any I/O error counts as a refusal to start if the disk has a refill's order. It used to fail the run as a crash | **weaker,** in every run with a refill. It is meant for a full disk, but does not check that the disk is full. A node that never starts still fails the run |
+| `PlantedBugsTest` | its random runs pass over a seed that fails on wrong posts after the newest disks return | **slightly weaker.** Each plant must still be found with the same messages in 100 seeds. But that failure used to fail the test, and all four plants now pass over it, though only one strips the checksums |
+| `PairingTest`, `TwoSides` | the source is vouched for before a refill has to bring the sides together | **weaker on purpose.** A refill need no longer end without `vouch` if its source is unchecked, which was [a bug](bugs/refill-trusts-a-source-on-old-disks.md). The other rules and the depth are the same. This model does not require that such a refill waits, which is left to `OldSourceTest` |
+| `LostWritesTest`, `batcher.test.js` | their models also draw two restores with no write between them | stricter, with the same seeds |
+| `Trial` | random runs end by reading past the hot sets. Seeds of 13 digits or more play overlapping procedures | stricter. No earlier test has such a seed |
+| `LogTap` | threads that a run starts log to its diary too | stricter |
+| `DashboardIT`, `UpgradeIT` | more assertions, and an upgrade from 0.9.1. The browser's helpers moved unchanged | stricter |
+| the rest of `Cluster`, and `Disks`, `Nemesis`, `Operator`, `Purges`, `Reseating`, `Resharding`, `StaleReader` and `Views` | know of added nodes, a lone side and one that is out of service. `Purges` excuses the deletes that a lost side may have had alone | as strict for all earlier tests, which take no side out of service and draw the same faults. Only the new runs use those excuses |
+| `ErasureProceduresTest`, `shipped_proxies_serve_what_a_gateway_serves` | their helpers moved to files of their own | as strict: the same seed, cases, waits and assertions |
+| `CatchUpTest` | its helper takes the other side's rate | as strict. The old cases pass the old rate |
+| `ClusterFileTest` | spoils a file of format 3 in place of 2 | as strict |
+| `ViewsRig` | names the post directory's earlier, public spread | as strict. Chosen ids still collide in it |
+| control's `Bench`, `FakeStore` and `SimCluster`, `FakeCluster`, `SimulatedGateway`, `JsonBenchmark`, `ModelCluster`, `OpenApi` | fixtures follow new fields and calls, or are opened to new tests | as strict. No assertion changed |
+| `LostListNodeTest` | a comment | as strict |

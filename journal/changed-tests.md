@@ -192,3 +192,4 @@ A model that wrote none of these changes judged each changed or removed line by 
 | `ViewsRig` | names the post directory's earlier, public spread | as strict. Chosen ids still collide in it |
 | control's `Bench`, `FakeStore` and `SimCluster`, `FakeCluster`, `SimulatedGateway`, `JsonBenchmark`, `ModelCluster`, `OpenApi` | fixtures follow new fields and calls, or are opened to new tests | as strict. No assertion changed |
 | `LostListNodeTest` | a comment | as strict |
+| `faults/open.txt` | loses six scripts, which must now pass, and gains six new ones | stricter. No script that had to pass in 0.9.1 is now expected to fail |

@@ -17,7 +17,7 @@ The K and W numbers come from two lists that were made for 0.9.0, and are not th
 | K12 | A rollback lets an uncompared list copy serve once no row copy has been live for 10 s. It then frees the row copies, which were the only witness | No entry is wrong, whichever store serves it | Wait unless the operator forces it, and keep the row copies until they have been compared |
 | K11 | A copy that goes wrong after its verification serves until someone runs `verify`. A copy from its only sibling is compared only with that one, and a view that is only on the list store with nothing. Before a cutover, a list copy serves on even after a mismatch | The same | Verify at intervals, at the throttle's pace. Let the log decide a mismatch before the cutover too: replay the row copies first, and bar and replay the list copy if they still differ |
 | K10, W7 | Nothing notices if all of one store's copies are built wrongly while the other has none, which is always so with `--store row`. One faulty machine that derives a part for all copies is enough | The same | With no list copy, derive each part on two machines and compare the checksums. A bug that every machine shares [has no witness](bugs/rows-take-over-without-a-witness.md) |
-| W31 | Both sides go back to before a delete whose post is erased in the archive. Copies [now agree](bugs/erased-post-outlives-its-delete.md), but an export can hold the implied delete several times | An export has each event once | Remember the implied deletes that an export has written, and move its last position past them |
+| W31 | Both sides go back to before a delete whose post is erased in the archive. Copies [now agree](bugs/erased-post-outlives-its-delete.md), but both an export and its next piece can hold the implied delete | An export's pieces together have each event once | Let the export's last position name the implied deletes that it has written early |
 | W32 | A session that lost nothing gets 409 if a side was put back and the other has restarted since, or after 1,024 eras. A batcher's user can get it again and again from another process, or past the batcher's bounds. The repeats after `abandon` [are fixed](bugs/batcher-409-after-abandon.md) | A session gets 409 when its events were lost | [Tokens that name the home's era](bugs/quiet-side-put-back-gives-a-needless-409.md). Let the token of a 409 name the loss that it has told of, so that any gateway can pass over it |
 
 ### Texts that stay

@@ -178,8 +178,8 @@ A model that wrote none of these changes judged each changed or removed line by 
 
 | test | change | verdict |
 | --- | --- | --- |
-| the simulation's `Cluster`, at a node's start | any I/O error counts as a refusal to start if the disk has a refill's order. It used to fail the run as a crash | **weaker,** in every run with a refill. It is meant for a full disk, but does not check that the disk is full. A node that never starts still fails the run |
-| `PlantedBugsTest` | its random runs pass over a seed that fails on wrong posts after the newest disks return | **slightly weaker.** Each plant must still be found with the same messages in 100 seeds. But that failure used to fail the test, and all four plants now pass over it, though only one strips the checksums |
+| the simulation's `Cluster`, at a node's start | any I/O error counts as a refusal to start if the disk has a refill's order. It used to fail the run as a crash | **weaker,** in every run with a refill. It is meant for a full disk, but does not check that the disk is full. A node that never starts still fails the run. As this verdict advised, it now passes only for a full disk |
+| `PlantedBugsTest` | its random runs pass over a seed that fails on wrong posts after the newest disks return | **slightly weaker.** Each plant must still be found with the same messages in 100 seeds. But that failure used to fail the test, and all four plants now pass over it, though only one strips the checksums. As this verdict advised, only that one now does |
 | `PairingTest`, `TwoSides` | the source is vouched for before a refill has to bring the sides together | **weaker on purpose.** A refill need no longer end without `vouch` if its source is unchecked, which was [a bug](bugs/refill-trusts-a-source-on-old-disks.md). The other rules and the depth are the same. This model does not require that such a refill waits, which is left to `OldSourceTest` |
 | `LostWritesTest`, `batcher.test.js` | their models also draw two restores with no write between them | stricter, with the same seeds |
 | `Trial` | random runs end by reading past the hot sets. Seeds of 13 digits or more play overlapping procedures | stricter. No earlier test has such a seed |

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 /** The checks can fail: each of these bugs is found by runs that pass without it. */
 @SuppressWarnings("JUnitMethodInvoked") // JUnit cannot run a test under another class loader
 class PlantedBugsTest {
-  static final class RandomRuns implements Runnable {
+  static class RandomRuns implements Runnable {
     @Override
     public void run() {
       for (long seed = 0; seed < 100; seed++) {
@@ -15,14 +15,25 @@ class PlantedBugsTest {
           Trial.random(seed);
         } catch (Trial.Failure failure) {
           // A list copy lets its pin go once it has garbage. Such a mismatch names no table, so
-          // another run must. Nor does it count that a plant without checksums keeps a fork.
+          // another run must.
           String found = String.valueOf(failure.getMessage());
-          if (!found.contains("whose rows could not be read")
-              && !found.contains("with its newest disks")) {
+          if (!found.contains("whose rows could not be read") && !isSideEffect(found)) {
             throw failure;
           }
         }
       }
+    }
+
+    boolean isSideEffect(String failure) {
+      return false;
+    }
+  }
+
+  /** A plant that strips the checksums also keeps a fork, which is not the bug to be found. */
+  public static final class RandomRunsWithoutChecksums extends RandomRuns {
+    @Override
+    boolean isSideEffect(String failure) {
+      return failure.contains("with its newest disks");
     }
   }
 
@@ -68,7 +79,7 @@ class PlantedBugsTest {
 
   @Test
   void aPositionSavedApartFromItsData() {
-    assertThatThrownBy(() -> Plant.POSITION_APART_FROM_DATA.run(RandomRuns.class))
+    assertThatThrownBy(() -> Plant.POSITION_APART_FROM_DATA.run(RandomRunsWithoutChecksums.class))
         .hasMessageFindingMatch("BROKEN|verification failed|shard disagrees");
   }
 

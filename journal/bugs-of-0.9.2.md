@@ -18,10 +18,11 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 | A deeper loss is never told | It remains for a 409 that another process reports |
 | Two control nodes with an older file | They still undo a replacement if the emptied one restarts in between |
 | Destroyed last records | By reading, the repair could take a stale entry of the same size, if a second disk of the group has gone back too |
+| [A torn gzip piece before the next](bugs/torn-gzip-piece-saves-a-garbled-event.md) | No fix was tried |
 | [nginx repeats a write's 503](bugs/shipped-nginx-repeats-a-writes-503.md) | New events can count as duplicates. No fix was tried |
 | [Costly live posts](bugs/costly-live-posts-fail-reads.md), [a starved node](bugs/starved-node-gets-the-most-cuts.md) | Both fail fewer reads. Mirrored posts are still weighed by number |
 | A refill stalls the survivor | No fix was built |
-| [A move stalls writes](bugs/deleted-files-stall-acknowledgements.md) | One cause is mended. That it caused the recorded stalls is an inference |
+| [A move stalls writes](bugs/deleted-files-stall-acknowledgements.md) | One cause is mended. A run at `box` [stalled again](runs/cost-of-0.9.2.md) after that |
 | [A cluster's first reads](bugs/first-reads-of-a-cluster-are-slow.md) | `chaos` fills four cores, and the slow reads come with its first move. So it is not yet in CI |
 | "Bad file descriptor" | Reading every raw open and close, and one trace, found no cause |
 
@@ -44,3 +45,4 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 - The things that were seen only once, and a run of the tests on two cores.
 - Leads: `HomeHistory.addInParts` may reorder events abroad after control's disks go back. A view's reads got 501 in place of 503 in a lone refill. `StoreRole.isStuckNewcomer` miscounts seats while a shard gains copies.
   An old log that is moved to another node may use the wrong prefix in the archive. Millions of lost deletes may keep a restored side unready for long.
+  `StoreSums.subtract` leaves out three tables if any digest is of an old copy, so a target with wrong totals could pass.

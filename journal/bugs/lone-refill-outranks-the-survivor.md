@@ -14,7 +14,7 @@ Of two sides that do not name each other, the one with more refills goes on. A r
 
 ## Fix
 
-`Precedence` knows such a refill by its list, which keeps no position. That side gives way to one that has abandoned it, or has seen more refills than its old logs had. As in any tie, it does so only once the other answers, so a side that returns after months waits for `vouch` and stops nobody.
+`Precedence` knows such a refill by [a mark](once-lone-survivor-gives-way.md). That side gives way to one that has abandoned it, or has seen more refills than its old logs had. As in any tie, it does so only once the other answers, so a side that returns after months waits for `vouch` and stops nobody.
 
 Refusing the command would not do. The side may never have heard of its abandonment, and its logs may be all that is left.
 

@@ -240,7 +240,7 @@ final class Warden {
         new ArrayList<>(Collections.nCopies(past.refills(), new Refill(dc, none)));
     if (others.length > 0) {
       refills.add(new Refill(dc.other(), none));
-      own = own.pairedWith(DcState.abandoned(past.peerLineage()));
+      own = own.loneWithout(past.peerLineage());
     }
     refills.add(new Refill(dc, none));
     LOG.warn("On an operator's word, the {} goes on from its own old logs", dc);

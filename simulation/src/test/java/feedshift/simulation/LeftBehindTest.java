@@ -113,6 +113,27 @@ class LeftBehindTest {
     cluster.awaitReady(Duration.ofSeconds(30));
   }
 
+  @Test
+  void aGatewayThatRestartsBesideALeaderlessControlHeedsTheNotices() {
+    int[] control = cluster.nodes(WEST, Role.CONTROL);
+    cluster.kill(control[1], control[2]);
+    world.partition(cluster.nodes(WEST), cluster.nodes(EAST, Role.CONTROL));
+    runSeconds(12);
+    cluster.askControl(EAST, DcApi.ABANDON_PEER);
+    int gateway = cluster.nodes(WEST, Role.GATEWAY)[0];
+    cluster.stop(gateway);
+    world.runUntil(() -> !world.isUp(gateway), Duration.ofSeconds(30));
+    cluster.start(gateway);
+    runSeconds(8);
+
+    for (int id = 1; id <= 20; id++) {
+      Http.Reply reply = cluster.call(gateway, App.write(List.of(app.photo(AUTHOR, id))));
+      assertThat(reply.status()).isEqualTo(503);
+      assertThat(reply.text()).contains("abandoned");
+      runSeconds(1);
+    }
+  }
+
   private void refillTheWest() {
     cluster.refill(WEST);
     cluster.awaitReady(Duration.ofSeconds(90));

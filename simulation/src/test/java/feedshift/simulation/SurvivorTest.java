@@ -66,6 +66,53 @@ class SurvivorTest {
     assertTheWestGivesWay(survivors, write(WEST, 3));
   }
 
+  /** The survivor has the lower lineage, so it would lose a tie. */
+  @Test
+  void anEarlierLoneRefillCostsASurvivorNothing() {
+    cluster.cutLink();
+    refillTheWestAlone();
+    world.heal();
+    cluster.refill(EAST);
+    cluster.awaitReady(Duration.ofSeconds(90));
+    runSeconds(3);
+    Dc survivor = stateOf(EAST).lineage() < stateOf(WEST).lineage() ? EAST : WEST;
+
+    cluster.cutLink();
+    runSeconds(12);
+    cluster.askControl(survivor, DcApi.ABANDON_PEER);
+    refillAlone(survivor.other(), stateOf(survivor).lineage());
+    world.heal();
+    runSeconds(8);
+
+    assertThat(stateOf(survivor).isServing()).isTrue();
+    assertThat(stateOf(survivor.other()).isServing()).isFalse();
+  }
+
+  @Test
+  void oneOfTwoLoneSidesStopsAlthoughBothForgotTheOthersLineage() {
+    cluster.cutLink();
+    for (Dc dc : Dc.values()) {
+      refillAlone(dc, DcState.drawLineage(world.random()));
+      write(dc, 1 + dc.ordinal());
+    }
+    world.heal();
+    runSeconds(8);
+
+    assertThat(stateOf(EAST).isServing()).isNotEqualTo(stateOf(WEST).isServing());
+    Dc stopped = stateOf(EAST).isServing() ? WEST : EAST;
+    var order = DcApi.RefillOrder.draw(world.random(), stateOf(stopped.other()), stateOf(stopped));
+    cluster.refill(cluster.nodes(stopped), order.lineage());
+    cluster.awaitReady(Duration.ofSeconds(90));
+    runSeconds(3);
+    for (Dc dc : Dc.values()) {
+      assertThat(app.counter(dc, Scenario.OF_AUTHOR, "photos")).isEqualTo(2);
+    }
+  }
+
+  private DcState stateOf(Dc dc) {
+    return cluster.askControl(dc, DcApi.STATE);
+  }
+
   private void assertTheWestGivesWay(String survivors, String losers) {
     world.heal();
     runSeconds(8);
@@ -229,18 +276,21 @@ class SurvivorTest {
     runSeconds(3);
   }
 
-  /** Does what {@code feedshift refill --alone} does. */
   private void refillTheWestAlone() {
-    int[] west = Arrays.stream(cluster.nodes(WEST)).filter(world::isUp).toArray();
-    DcState before = cluster.askControl(WEST, DcApi.STATE);
-    cluster.refill(west, DcState.drawSuccessor(world.random(), before.lineage()));
-    cluster.askControl(WEST, DcApi.STATE);
-    cluster.askControl(
-        WEST, DcApi.REFILL_ALONE, new DcApi.Past(before.peerLineage(), before.refills().size()));
+    refillAlone(WEST, stateOf(WEST).peerLineage());
+  }
+
+  /** Does what {@code feedshift refill --alone} does. */
+  private void refillAlone(Dc dc, long peer) {
+    int[] nodes = Arrays.stream(cluster.nodes(dc)).filter(world::isUp).toArray();
+    DcState before = cluster.askControl(dc, DcApi.STATE);
+    cluster.refill(nodes, DcState.drawSuccessor(world.random(), before.lineage()));
+    cluster.askControl(dc, DcApi.STATE);
+    cluster.askControl(dc, DcApi.REFILL_ALONE, new DcApi.Past(peer, before.refills().size()));
     cluster.await(
-        () -> Arrays.stream(west).allMatch(cluster::isReady),
+        () -> Arrays.stream(nodes).allMatch(cluster::isReady),
         Duration.ofSeconds(60),
-        () -> "the west is not ready");
+        () -> "the " + dc + " is not ready");
   }
 
   private void runSeconds(int seconds) {

@@ -1,7 +1,6 @@
 package feedshift.core.api;
 
 import feedshift.core.api.DcState.Refill;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,21 +14,24 @@ public record Precedence(long lineage, long peer, int refills, boolean isLone) {
   /** A refill with no source counts as one of each side. */
   private static final int REFILLS_OF_A_LONE_ONE = 2;
 
+  /** A bit of {@link DcState#version}, which every release stores and passes on. */
+  private static final long LONE_MARK = 1L << Integer.SIZE;
+
   private static final String ABANDONED = "it was abandoned";
   private static final String REFILLED = "its data is from before a refill";
 
-  public static Precedence of(long lineage, long peer, List<Refill> refills) {
+  public static Precedence of(long version, long lineage, long peer, List<Refill> refills) {
     return new Precedence(
-        lineage, peer, refills.size(), DcState.isAbandoned(peer) && endsWithALoneOne(refills));
+        lineage, peer, refills.size(), DcState.isAbandoned(peer) && isMarkedLone(version));
   }
 
-  /** Such a refill keeps no position of either side, not even those that earlier ones kept. */
-  private static boolean endsWithALoneOne(List<Refill> refills) {
-    return refills.size() >= REFILLS_OF_A_LONE_ONE
-        && refills.get(refills.size() - REFILLS_OF_A_LONE_ONE).dc() != refills.getLast().dc()
-        && refills.stream()
-            .flatMapToLong(it -> Arrays.stream(it.kept()))
-            .allMatch(kept -> kept == 0);
+  /** The version with or without the mark of a refill that had no source. It never falls. */
+  public static long marked(long version, boolean isLone) {
+    return isMarkedLone(version) == isLone ? version : version + LONE_MARK;
+  }
+
+  private static boolean isMarkedLone(long version) {
+    return (version & LONE_MARK) != 0;
   }
 
   /** Whether it has recorded the other's lineage. */
@@ -37,9 +39,14 @@ public record Precedence(long lineage, long peer, int refills, boolean isLone) {
     return peer == other.lineage;
   }
 
-  /** Whether either has recorded some history of the other, so that both are of one cluster. */
+  /**
+   * Whether either has recorded some history of the other, so that both are of one cluster. Two
+   * lone sides may both have lost that record.
+   */
   public boolean isKinOf(Precedence other) {
-    return DcState.areRelated(peer, other.lineage) || DcState.areRelated(other.peer, lineage);
+    return DcState.areRelated(peer, other.lineage)
+        || DcState.areRelated(other.peer, lineage)
+        || (isLone && other.isLone);
   }
 
   /**

@@ -99,6 +99,15 @@ public final class DcWatch {
     return held != null && why != null && held.isServing() ? stopped(held, why) : held;
   }
 
+  /** Why the data center is known not to serve, even with no state. Safe on any thread. */
+  public @Nullable String whyStopped() {
+    DcState held = state();
+    if (held == null) {
+      return peerWatch.whyStopped();
+    }
+    return held.isServing() ? null : held.why();
+  }
+
   /** A time before control gave any {@link #state} that is read afterwards. Safe on any thread. */
   public long askedNanos() {
     return askedNanos;

@@ -2,7 +2,6 @@ package feedshift.core.watch;
 
 import feedshift.core.api.DcApi;
 import feedshift.core.api.DcState;
-import feedshift.core.api.Precedence;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -111,24 +110,25 @@ final class PeerWatch {
     return state.isServing() && host.nanoTime() - inTouchAt >= OUT_OF_TOUCH.toNanos();
   }
 
-  /** A notice cannot show that its side still answers, so it decides no tie. */
+  /**
+   * A notice cannot show that its side still answers, so it decides no tie. A node with no state
+   * cannot weigh it, and so believes it until its own control answers.
+   */
   void heardNotice(DcState theirs) {
-    if (own != null
-        && servesOutOfTouch(own)
-        && !precedenceOf(own).isTiedWith(precedenceOf(theirs))) {
+    if (own == null) {
+      whyStopped =
+          "the %2$s says that the %1$s was abandoned, and control in the %1$s does not answer"
+              .formatted(dc, dc.other());
+    } else if (servesOutOfTouch(own) && !own.precedence().isTiedWith(theirs.precedence())) {
       judge(own, theirs);
     }
   }
 
   private void judge(DcState asking, DcState theirs) {
-    if (theirs.isServing() && precedenceOf(asking).isLeftBehindBy(precedenceOf(theirs))) {
+    if (theirs.isServing() && asking.precedence().isLeftBehindBy(theirs.precedence())) {
       whyStopped =
           "the %1$s has stopped: %2$s. To fill it from the %3$s, start all its nodes and run: feedshift refill --dc %1$s"
-              .formatted(dc, precedenceOf(theirs).verdict(), dc.other());
+              .formatted(dc, theirs.precedence().verdict(), dc.other());
     }
-  }
-
-  private static Precedence precedenceOf(DcState state) {
-    return Precedence.of(state.lineage(), state.peerLineage(), state.refills());
   }
 }

@@ -8,6 +8,7 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 | bug | state |
 | --- | --- |
 | [A stale refill passes for a new one](bugs/stale-refill-passes-for-a-new-one.md) | No fix was tried. It needs a change of formats |
+| [A replaced data center goes on](bugs/replaced-data-center-without-control-abroad-goes-on.md) | It asks only the other side's control nodes. No fix was tried |
 | [A copy of a cluster acts on its original](bugs/copy-of-a-cluster-acts-on-the-original.md) | Claims miss two kinds of copy, and the log's own deletes now carry such a copy's erasure to both of the original's sides. Any copy can add purged texts |
 | [Chosen ids](bugs/chosen-ids-make-work-quadratic.md#what-is-left) | The cells of `likes` and the marks of refreshes still have public hashes. No fix was tried |
 | [Old short texts](bugs/purge-leaves-a-short-text.md) | They cannot be erased in place. The purge now says so |

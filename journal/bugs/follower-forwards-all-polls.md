@@ -23,3 +23,5 @@ Sending callers back sooner by the clock was not taken, because each try costs a
 ## Test
 
 `ForwardingTest`, which fails without the fix.
+
+The first form spent its one call on a gateway that had just been cut off, which `ForwardingTest` showed once starts took longer. A call that brings no direct request now does not count.

@@ -2,11 +2,14 @@
 
 ## The scripts
 
-**All of `faults/` has not run on one commit.** Of the 283 scripts outside CI's share of the day, about 120 ran on 0.9.1, on a machine with a load of up to 430 on 32 cores. Nine failed there:
+**All of `faults/` has not run on one commit.** Of the 283 scripts outside CI's share of the day, 112 ran on 0.9.1, on a machine with a load of up to 430 on 32 cores. Nine failed there:
 
 - `full_log_node_takes_the_lead_back_and_fails_writes`, which led to [a fix](../bugs/flawed-leader-waits-out-its-patience.md).
 - `background_tabs_starve_the_live_page`, `deletes_kill_list_nodes`, `ended_cross_signature_stops_gateways`, `finish_forgets_accepted_latency`, `heavy_live_writes_in_a_partition_fail_reads_abroad`,
   `limit_prolongs_a_lost_list_copys_outage`, `limit_starves_serving_shards` and `log_nodes_are_added_and_drained`, each on a limit of time.
+  These eight passed their one run on 928984bf, with four cores of their own.
+
+On 928984bf, the 53 scripts of the day's share passed, and so did `chaos --seed 770413 --minutes 1.5` on eight cores.
 
 ## Independent tests
 

@@ -26,7 +26,7 @@ So few runs say little about what a long sweep would find.
 ## Sweeps
 
 320 seeds ran while the harness was being written: 40 on full-sized clusters, and then 0 to 179, 200 to 259 and the negative 0 to 39 on small ones. 57 failed.
-A run takes about 10 s on one core. **No sweep has run on the final code.**
+A run takes about 10 s on one core.
 
 | cause | outcome |
 | --- | --- |
@@ -44,6 +44,11 @@ Three failures are **open, and have no scripted test.**
   By reading, the third kept its `StoppedGroupMark`, which is judged only when a message comes and the group has a leader.
 - In seed 37 of 9c1c2b9d, with the erasure fixes undone, a control replica stayed out with the same words, and the side stayed stopped. The cause is not known.
 - In seed 55 of 4f615c71, a refresh got 503 twice for its session, at a time that the checker does not excuse. It is not known whether the product or the checker is wrong.
+
+On the final code, 928984bf, the fresh seeds 7000 to 7379 ran. 376 passed, and none had a wrong answer. **Four failed, and are not yet explained:**
+
+- In 7198 and 7260, the west had stopped, and was still not ready after 120 s.
+- In 7187 and 7279, one refresh got 503 for its session, at a time that the checker does not excuse.
 
 ## The old seeds
 

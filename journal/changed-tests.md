@@ -186,6 +186,7 @@ A model that wrote none of these changes judged each changed or removed line by 
 | `LogTap` | threads that a run starts log to its diary too | stricter |
 | `DashboardIT`, `UpgradeIT` | more assertions, and an upgrade from 0.9.1. The browser's helpers moved unchanged | stricter |
 | the rest of `Cluster`, and `Disks`, `Nemesis`, `Operator`, `Purges`, `Reseating`, `Resharding`, `StaleReader` and `Views` | know of added nodes, a lone side and one that is out of service. `Purges` excuses the deletes that a lost side may have had alone | as strict for all earlier tests, which take no side out of service and draw the same faults. Only the new runs use those excuses |
+| the history checker: `Checker`, `Losses`, `ViewReads` | reads past the hot sets, and knows of a lone refill | as strict for earlier tests and `chaos`. **Weaker after a lone refill,** which only the overlapping runs record: it excuses, without end, the 409s of earlier sessions and the 400s of exports with `since` there, and it excuses 501s until each view serves again |
 | `ErasureProceduresTest`, `shipped_proxies_serve_what_a_gateway_serves` | their helpers moved to files of their own | as strict: the same seed, cases, waits and assertions |
 | `CatchUpTest` | its helper takes the other side's rate | as strict. The old cases pass the old rate |
 | `ClusterFileTest` | spoils a file of format 3 in place of 2 | as strict |

@@ -98,7 +98,8 @@ class UpgradeIT {
     "0.7.0, 98af50c",
     "0.8.0, 5f4dd7e",
     "0.9.0, 18468e4",
-    "0.9.1, f287ec3"
+    "0.9.1, f287ec3",
+    "0.9.2, f269552"
   })
   void aClusterOfARecentReleaseServesAfterEveryStep(String release, String commit)
       throws IOException, GeneralSecurityException {

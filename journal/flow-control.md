@@ -140,7 +140,7 @@ pace cannot rise until it is paid. The floor went from 10% to 3%. `BackgroundPac
 held a rollback at the floor for over a minute, so time repays it too. The price is a slower move on a machine whose stalls begin with the
 move for another reason: with one period in twenty stalled, it runs at about half its pace.
 
-## A second design, which does not ship yet
+## The second design, before it shipped in 0.9.0
 
 Commit fdcbd1d9 replaces all of this with one measured price, one window and one fair queue, in about 1,190 lines. The history keeps it without its changes, and its own version of this entry has its design and figures.
 It was held back because `many_live_writers_outlast_a_partitions_catch_up` fails on it. The catch-up took 29 s for 55 s apart, which meets the promised rate on average, and yet 77 reads got 503.

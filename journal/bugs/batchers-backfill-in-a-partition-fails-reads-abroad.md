@@ -1,6 +1,6 @@
 # A Batcher's backfill in a partition fails reads abroad
 
-This bug is open.
+The [flow control of 0.9.0](../flow-control.md) replaced the code that this page describes, and its script has passed since. The rest of the page is from before that.
 
 ## Found by
 
@@ -21,4 +21,4 @@ None was tried. The room should be counted in work, and not in events. Taking it
 
 ## Test
 
-`faults/batchers_backfill_in_a_partition_fails_reads_abroad.py` is expected to fail.
+`faults/batchers_backfill_in_a_partition_fails_reads_abroad.py`.

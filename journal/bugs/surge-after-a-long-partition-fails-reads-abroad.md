@@ -1,5 +1,7 @@
 # A surge that spans the end of a long partition fails reads abroad (partly fixed)
 
+The [flow control of 0.9.0](../flow-control.md) replaced the code that this page describes, and its script has passed since. The rest of the page is from before that.
+
 ## Found by
 
 An independent test of the operator's tasks, by a model.
@@ -23,11 +25,11 @@ The first try learned all but the last 3 s, and the west still refused reads for
 
 Batches that more than doubled in about the partition's last minute may get 429 in the catch-up's first minute.
 
-## Still open
+## What was left
 
-The script still fails, with 18 s. Reads now return while the surge goes on, but what the east took before the heal outlasts the catch-up. A surge that began a minute or more before the heal is usual, and is not held.
+The script still failed, with 18 s. Reads now return while the surge goes on, but what the east took before the heal outlasts the catch-up. A surge that began a minute or more before the heal is usual, and is not held.
 Holding it in the partition would mean refusals during an outage of any length. That the refusals end after a minute is what bounds the harm of a wrong usual rate, so this was not tried.
 
 ## Test
 
-`LiveBatchesTest.theEndOfALongPartitionHoldsASurgeButNotTheTrafficThatGrewInIt` and the case after it. `faults/surge_after_a_long_partition_fails_reads_abroad.py` fails.
+`LiveBatchesTest.theEndOfALongPartitionHoldsASurgeButNotTheTrafficThatGrewInIt` and the case after it. `faults/surge_after_a_long_partition_fails_reads_abroad.py` shows it on real processes.

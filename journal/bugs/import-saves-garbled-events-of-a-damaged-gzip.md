@@ -14,8 +14,8 @@ A member's checksum comes at its end, after the events have been sent.
 
 ## Fix
 
-The import reads gzip data through once before it sends any, and stops at the first damaged member. A file that is only cut short still gives its whole lines.
-Damage near the end can also make the decoder run out of input. That is told from a cut by the last bytes: a size near the decoded one, or zeros. About one true cut in 30,000 is taken for damage, and a file that is both damaged and cut can still pass for cut.
+The import reads gzip data through once before it sends any, and stops at the first damaged member.
+At first a file that looked only cut short still gave its whole lines, but [that could garble an event too](torn-gzip-piece-saves-a-garbled-event.md).
 
 The cost is one more decompression, and a temporary copy of gzip data from a pipe. The sound lines of a damaged member are saved only if the operator unpacks it.
 

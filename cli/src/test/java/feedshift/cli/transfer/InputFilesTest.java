@@ -216,12 +216,25 @@ class InputFilesTest {
   }
 
   @Test
-  void everyWholeLineOfACutGzipFileIsGivenOut() throws IOException {
-    byte[] whole = gzip((B + "\n").repeat(100));
+  void aCutGzipFileGivesOutItsWholeMembersAndSaysHowToGetTheRest() throws IOException {
+    byte[] whole = join(gzip((B + "\n").repeat(100)), gzip(B + "\n"));
     Path file = Files.write(temp.resolve("cut"), Arrays.copyOf(whole, whole.length - 9));
     try (EventBatches batches = new EventBatches(List.of(file), false)) {
       assertThat(batches.next()).hasSize(100);
-      assertThatThrownBy(batches::next).hasMessageContaining("cut short");
+      assertThatThrownBy(batches::next)
+          .hasMessageContainingAll("line 101", "cut short", "gunzip -c");
+    }
+  }
+
+  @Test
+  void noBytesAfterACutInAGzipMemberGiveOutAGarbledEvent() throws IOException {
+    String text = export("", "AAAA", 60);
+    byte[] whole = gzip(text);
+    for (byte[] rest : List.of(gzip(B + "\n"), bytes(B + "\n"), bytes("\r\n"), new byte[7])) {
+      for (int length = 2; length < whole.length; length++) {
+        Path torn = Files.write(temp.resolve("torn"), join(Arrays.copyOf(whole, length), rest));
+        assertThat(upToFlaw(torn)).as("%d bytes", length).isSubsetOf(text.lines().toList());
+      }
     }
   }
 

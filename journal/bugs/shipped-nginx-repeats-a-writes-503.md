@@ -1,4 +1,4 @@
-# The shipped nginx file's repeat of a 503 took too long, and hides what was saved
+# The shipped nginx file's repeat of a 503 took too long, and hid what was saved
 
 ## Found by
 
@@ -14,10 +14,14 @@ nginx checks no gateway, so it [repeats a 503](shipped-nginx-fails-calls-in-a-ro
 
 ## Fix
 
-This is partly fixed. After a ready gateway's 503, a write is repeated only once, so a silent archive's refusal comes after 8 s. Two refusals of over 5 s each still outlast a client's attempt, which the client then repeats.
+After a ready gateway's 503, a write is repeated only once, so a silent archive's refusal comes after 8 s. Two refusals of over 5 s each still outlast a client's attempt, which the client then repeats.
 
-The wrong count is open. Every event is saved once, and `saved` plus `duplicates` is right. nginx decides by the status alone whether to drop a body, and passing every 503 on would fail writes beside a gateway that is cut off. An untried fix has the gateway put the count in a header, which nginx could pass on.
+nginx decides by the status alone whether to drop a body, and passing every 503 on would fail writes beside a gateway that is cut off. So the file now sends `Feedshift-Repeats-503`, and a gateway that sees it answers a partly saved write with 429 and the same document.
+Both statuses tell a caller to send the write again. If the repeat saves nothing more, it gets the 503. So the cost is one more attempt before a client turns to the other data center, or sets an old event aside.
+
+A count in a header of the 503 was not taken, since nginx keeps no header of an answer that `proxy_next_upstream` passes over.
 
 ## Test
 
-The scripts `shipped_nginx_repeats_a_slow_503_past_the_clients_timeout` and `shipped_nginx_counts_new_events_as_duplicates`. The second is expected to fail.
+`WritePathTest.aPartlySavedWriteGets429BehindAProxyThatRepeats503`, and the scripts `shipped_nginx_repeats_a_slow_503_past_the_clients_timeout` and `shipped_nginx_counts_new_events_as_duplicates`.
+The second had stand-in gateways with fixed answers, which could not show a gateway's part in the fix. It now makes the same check on a real cluster.

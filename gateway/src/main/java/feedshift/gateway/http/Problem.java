@@ -63,6 +63,10 @@ public final class Problem extends RuntimeException {
     return new Problem(status, detail, position, field, line, positions);
   }
 
+  public Problem withStatus(int other) {
+    return new Problem(other, detail, position, field, line, also);
+  }
+
   /** With another sentence at the end of its detail. */
   public Problem followedBy(String sentence) {
     return new Problem(status, detail + ". " + sentence, position, field, line, also);

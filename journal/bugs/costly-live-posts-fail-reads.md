@@ -16,19 +16,20 @@ The suspicion was that a step of over 4 s passes for a standstill, whose lag is 
 
 ## Fix
 
-`LiveWeights` samples the followers and posts of one live batch after every 500 posts and follows. No write waits for that. While their mean is above 56, live events of that kind count for more, by up to four times, toward the window and the peak.
+`LiveWeights` samples the followers and posts of one live batch after every 500 posts and follows. While their mean is above 56, live events of that kind count for more, by up to four times, toward the window and the peak.
 The standard workload has 44.5 followers, so it keeps its weights.
 
 The callers saved 70,400 posts in 40 s, where they had saved 100,500. Other users' posts on the same gateway count for more too while a flood lasts.
 
-## What is left
+With only that, the script passed once and failed once. The west trailed by 4.7 s in the flood's first six seconds, since the callers' first 6,000 posts were saved before the first sample was back.
+Now heavy callers wait for a sample once half a second of the peak has passed it, and the window is charged afterwards for the posts that the sample shows to be dearer.
+A sample ends within half a second, so traffic up to the peak never waits, even if the stores do not answer. Counting unsampled posts as costly was not taken, since it would slow that traffic then.
 
-On four busy cores the script passed once and failed once, with one refused read. The west then trailed by 4.7 s in the flood's first six seconds, and by at most 1.6 s afterwards.
-The likely cause is that the callers' first 6,000 posts are saved before the first sample is back. Counting unsampled posts as costly was not taken, since it would slow ordinary traffic whenever the stores do not answer.
+## What is left
 
 Mirrored posts are still weighed by their number. In two runs of `many_live_writers_outlast_a_partitions_catch_up`, the east trailed by over 4 s after it had admitted some 400 posts of the west, whose authors had gained 9,500 followers each.
 That script does not read in the east.
 
 ## Test
 
-`WriteFlowTest.postsForManyFollowersCountTowardThePeakByTheirCost`, and `faults/costly_live_posts_fail_reads.py`. Both fail without the fix, and the script still does at times.
+`postsForManyFollowersCountTowardThePeakByTheirCost` and `aBurstOfCostlyLivePostsGivesTheStoresLessThanTwoSecondsOfWork` in `WriteFlowTest` each fail without their part of the fix. The script is `faults/costly_live_posts_fail_reads.py`.

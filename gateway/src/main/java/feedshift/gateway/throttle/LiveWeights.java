@@ -2,12 +2,16 @@ package feedshift.gateway.throttle;
 
 import feedshift.core.api.FlowApi.Load;
 import feedshift.gateway.parse.EventBatch;
+import feedshift.runtime.Loop;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Weighs live writes by the feed entries that their kind of event has lately made, so that a flood
- * of costly posts does not pass for the sized peak. No write waits for its weight. Use it on one
- * loop.
+ * of costly posts does not pass for the sized peak. Only a burst that outruns the samples waits for
+ * one. Use it on one loop.
  */
 final class LiveWeights {
   /** The weight of a post to 56 followers, which is a little above what the peak is sized for. */
@@ -19,35 +23,64 @@ final class LiveWeights {
   /** A sample of so many events counts as much as all before it. */
   private static final double MEMORY = 16;
 
+  private final Loop loop;
   private final FanOutSampler sampler;
   private final double[] perLoad = new double[Load.COUNT];
-  private long unsampled;
+  private final long mostUnsampledWeight;
+
+  /** The units of each kind that have been weighed since the last sample came back. */
+  private final long[] unsampled = new long[Load.COUNT];
+
   private boolean isSampling;
 
-  LiveWeights(FanOutSampler sampler) {
+  /** A sample ends in half a second at the latest, so a second's peak never waits for one. */
+  LiveWeights(Loop loop, FanOutSampler sampler, long peakWeight) {
+    this.loop = loop;
     this.sampler = sampler;
+    mostUnsampledWeight = UNITS_BETWEEN_SAMPLES * Load.POST.assumedNanos + peakWeight / 2;
   }
 
-  long weigh(EventBatch batch) {
-    unsampled += batch.unitsOf(Load.POST) + batch.unitsOf(Load.FOLLOW);
-    if (unsampled >= UNITS_BETWEEN_SAMPLES && !isSampling) {
-      unsampled = 0;
+  /** Whether so much has been sent on the last estimate that more must wait for the next. */
+  boolean isOutrun() {
+    return isSampling && Load.weightOf(unsampled) >= mostUnsampledWeight;
+  }
+
+  /**
+   * @param onSampled is called if the batch is sampled, in a later task. It gets the weight by
+   *     which the writes since the last sample were too light
+   */
+  long weigh(EventBatch batch, LongConsumer onSampled) {
+    unsampled[Load.POST.ordinal()] += batch.unitsOf(Load.POST);
+    unsampled[Load.FOLLOW.ordinal()] += batch.unitsOf(Load.FOLLOW);
+    long units = unsampled[Load.POST.ordinal()] + unsampled[Load.FOLLOW.ordinal()];
+    if (units >= UNITS_BETWEEN_SAMPLES && !isSampling) {
       isSampling = true;
-      sampler.weigh(batch, weights -> learn(batch, weights.perLoad()));
+      sampler.weigh(
+          batch, weights -> loop.execute(() -> onSampled.accept(learn(batch, weights.perLoad()))));
     }
+    return weightOf(batch::unitsOf);
+  }
+
+  private long weightOf(ToLongFunction<Load> units) {
     double weight = 0;
     for (Load load : LOADS) {
       weight +=
-          Math.max(1, perLoad[load.ordinal()] / USUAL) * batch.unitsOf(load) * load.assumedNanos;
+          Math.max(1, perLoad[load.ordinal()] / USUAL)
+              * units.applyAsLong(load)
+              * load.assumedNanos;
     }
     return (long) weight;
   }
 
-  private void learn(EventBatch batch, double[] sampled) {
-    isSampling = false;
+  private long learn(EventBatch batch, double[] sampled) {
+    long before = weightOf(load -> unsampled[load.ordinal()]);
     for (Load load : LOADS) {
       double part = batch.unitsOf(load) / (batch.unitsOf(load) + MEMORY);
       perLoad[load.ordinal()] += part * (sampled[load.ordinal()] - perLoad[load.ordinal()]);
     }
+    long missed = weightOf(load -> unsampled[load.ordinal()]) - before;
+    Arrays.fill(unsampled, 0);
+    isSampling = false;
+    return Math.max(0, missed);
   }
 }

@@ -101,7 +101,6 @@ public final class WriteThrottle {
     this.status = status;
     Dc dc = layout.node(host.node()).dc();
     fanOut = new FanOutSampler(loop, layout, status::routes, safeCut);
-    liveWeights = new LiveWeights(new FanOutSampler(loop, layout, status::routes, safeCut));
     control = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
     slack = layout.slackMillis();
     liveLimit = FlowApi.LIVE_WINDOW_MILLIS + 2 * slack;
@@ -110,8 +109,10 @@ public final class WriteThrottle {
     long peak = (long) (part * FlowApi.peakWeight(layout, dc));
     peakRate = peak / 1000.0;
     long transit = FlowApi.transitMillis(layout);
+    liveWeights =
+        new LiveWeights(loop, new FanOutSampler(loop, layout, status::routes, safeCut), peak);
     // Two seconds of the peak always fit, so the burst after an election waits for no price.
-    live = new Lane(new Window(2 * peak, transit, slack), () -> true, now());
+    live = new Lane(new Window(2 * peak, transit, slack), () -> !liveWeights.isOutrun(), now());
     // With rare cuts, a window would take too long to grow from so little.
     long leastBulk = Math.max(LEAST_BULK_WEIGHT, peak * slack / 1000);
     bulk =
@@ -182,7 +183,7 @@ public final class WriteThrottle {
   }
 
   private long sendLive(Caller caller, EventBatch batch, Request request) {
-    long weight = liveWeights.weigh(batch);
+    long weight = liveWeights.weigh(batch, missed -> live.settled(caller, LIVE, 0, missed, now()));
     request.save(
         batch.parts(),
         saved -> {

@@ -306,7 +306,9 @@ class ReadPathTest {
     sim.world.pause(frozen);
     List<Reply> pages = readPages(500);
     assertThat(pages).allMatch(page -> page.status() == 200 && page.millis() < 10);
-    assertThat(pages.stream().filter(page -> page.millis() >= 2)).hasSizeBetween(1, 4);
+    // Calls to the log are tied, and so need no hedge.
+    assertThat(pages.stream().filter(page -> page.millis() >= 2))
+        .hasSizeBetween(frozen < LIST ? 0 : 1, frozen < LIST ? 0 : 4);
     sim.world.resume(frozen);
     readPages(1000);
     Method<?, ?> method = frozen < LIST ? LogApi.OWN_WRITES : StoreApi.GATHER;

@@ -2,7 +2,7 @@ package feedshift.gateway.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.core.api.ControlApi;
+import feedshift.core.api.LogApi;
 import feedshift.core.api.PromptReads;
 import feedshift.core.api.StoreApi;
 import feedshift.gateway.Fixtures;
@@ -35,12 +35,14 @@ class StoreCopiesTest {
   private final HedgeTimer timer = new HedgeTimer(host, loop);
   private final Replicas<StoreApi.RatingQuery, StoreApi.Rating> untied =
       new Replicas<>(node, loop, timer, Detour.RATING);
-  private final Replicas<ControlApi.VisibleQuery, ControlApi.Visible> tied =
-      new Replicas<>(node, loop, timer, ControlApi.VISIBLE);
+  private final Replicas<LogApi.OwnWritesQuery, LogApi.OwnWrites> tied =
+      new Replicas<>(node, loop, timer, LogApi.OWN_WRITES);
 
   private final int[] calls = new int[COPIES.length];
+  private final boolean[] isInDoubt = new boolean[COPIES.length];
   private final List<CompletableFuture<StoreApi.Rating>> applied = new ArrayList<>();
   private final List<Double> millis = new ArrayList<>();
+  private int inconclusive;
 
   StoreCopiesTest() {
     for (int copy : COPIES) {
@@ -123,10 +125,10 @@ class StoreCopiesTest {
   @Test
   void aTiedCallLosesNoTimeToOneStall() {
     start(true);
-    run(1000, this::askForTheCut, _ -> {});
+    run(1000, this::askForOwnWrites, _ -> {});
     run(
         6000,
-        this::askForTheCut,
+        this::askForOwnWrites,
         milli -> {
           if (milli % 500 == 0) {
             freeze(milli / 500 % 3, 20);
@@ -136,16 +138,31 @@ class StoreCopiesTest {
   }
 
   @Test
+  void twoFollowersInDoubtWaitForTheLeaderButNotForLong() {
+    start(true);
+    isInDoubt[1] = true;
+    isInDoubt[2] = true;
+    world.setDelay(COPIES[0], Fixtures.GATEWAY, ONE_WAY.plusNanos(500_000), Duration.ZERO);
+    run(1000, this::askForOwnWrites, _ -> {});
+    run(1000, this::askForOwnWrites, _ -> {});
+    assertThat(inconclusive).isZero();
+    freeze(0, 2000);
+    run(100, this::askForOwnWrites, _ -> {});
+    assertThat(inconclusive).isEqualTo(100);
+    assertThat(slowest()).isLessThan(3 * ROUND_TRIP_MS);
+  }
+
+  @Test
   void callsAreNotTiedInAnOverload() {
     start(true);
-    run(1000, this::askForTheCut, _ -> {});
+    run(1000, this::askForOwnWrites, _ -> {});
     run(
         1,
         _ -> {},
         _ ->
             loop.execute(() -> {
               for (int turn = 0; turn < 1000; turn++) {
-                askForTheCut(turn);
+                askForOwnWrites(turn);
               }
             }));
     assertThat(calls[0] + calls[1] + calls[2]).isBetween(2000, 2100);
@@ -157,8 +174,8 @@ class StoreCopiesTest {
     IntStream.of(COPIES)
         .forEach(
             copy -> world.setDelay(copy, Fixtures.GATEWAY, Duration.ofMillis(14), Duration.ZERO));
-    run(1000, this::askForTheCut, _ -> {});
-    run(1000, this::askForTheCut, _ -> {});
+    run(1000, this::askForOwnWrites, _ -> {});
+    run(1000, this::askForOwnWrites, _ -> {});
     assertThat(calls[0] + calls[1] + calls[2]).isBetween(2000, 2100);
   }
 
@@ -173,10 +190,12 @@ class StoreCopiesTest {
             return applied.get(copy);
           });
       its.serve(
-          ControlApi.VISIBLE,
+          LogApi.OWN_WRITES,
           (_, _) -> {
             calls[copy]++;
-            return CompletableFuture.completedFuture(new ControlApi.Visible(1, null, 0));
+            return CompletableFuture.completedFuture(
+                new LogApi.OwnWrites(
+                    List.of(), 0, isInDoubt[copy] ? 1 : 2, isInDoubt[copy] ? 2 : 0));
           });
       if (knowsPromptReads) {
         its.serve(
@@ -219,9 +238,16 @@ class StoreCopiesTest {
         StoreCopiesTest::fail);
   }
 
-  private void askForTheCut(int turn) {
+  private void askForOwnWrites(int turn) {
+    Consumer<List<LogApi.OwnWrites>> count =
+        answers -> inconclusive += LogApi.OwnWrites.areConclusive(answers) ? 0 : 1;
     HedgedCall.majority(
-        tied, ROUTE, turn, new ControlApi.VisibleQuery(1, null), timed(), StoreCopiesTest::fail);
+        tied,
+        ROUTE,
+        turn,
+        new LogApi.OwnWritesQuery(0, 1, 0, false),
+        count.andThen(timed()),
+        StoreCopiesTest::fail);
   }
 
   private static void fail(Refused refusal) {
@@ -237,6 +263,7 @@ class StoreCopiesTest {
   private void run(int forMillis, IntConsumer call, IntConsumer faults) {
     millis.clear();
     Arrays.fill(calls, 0);
+    inconclusive = 0;
     for (int milli = 0; milli < forMillis; milli++) {
       int turn = milli / 8;
       faults.accept(milli);

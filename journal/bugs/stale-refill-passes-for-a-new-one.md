@@ -12,16 +12,27 @@ A sweep of the simulation's overlapping procedures.
 
 ## Cause
 
-`Pairing.isAskedForARefill` takes any refill that has not recorded an acceptance for one that an operator has just ordered. Nothing in the order says which state of the source it was given in.
+`Pairing.isAskedForARefill` took any refill that has not recorded an acceptance for one that an operator has just ordered. Nothing in the order said which state of the source it was given in.
+
+A second case had the same effect: the copied refill was not started over, but ended. The source still named its lineage, so the copies simply ran it again.
 
 ## Fix
 
-**Not fixed, and no fix was tried.** The order would have to name the source's state, and the source to record when its peer last changed. That changes the order's file, the mark of a refill, control's origin and the model in `PairingTest`.
-Putting the source's version into the lineage would spare the formats, but an earlier release's lineages could not be told from such ones.
-A third way is untried too: a control node that starts on such disks could wait until `refill` is run again. That needs no format, but a refill would no longer go on by itself after an early restart.
+The lineage of a refill holds a hash of its source's lineage, its peer, and a count of the changes of that peer. Both sides check it, so any later abandonment or refill calls the order off. The count is in the top bits of the origin's version.
+`abandon` raises it for a side that is abandoned already too, by the new call `call_off_refills`.
 
-The random runs take no copy of the disks at such a moment, and expect an abandonment to hold only against a refill that was accepted.
+One more bit of the version says that the source has its present peer's refill on record. Disks of that lineage which lack the record have gone back.
+
+In both cases the side answers nothing and says why. Its newest disks bring it back, and `refill` starts over. No stored format changes. A flag in `introduce` tells an earlier release's lineages apart, which are accepted as before.
+
+Having the command repeat its word to the source was not built, because a refill would no longer go on by itself after a restart.
+
+## What it costs
+
+- A refill that release 0.9.2 ordered, and that was not accepted before its side was upgraded, must be ordered again. So must one that a source's leader of 0.9.2 accepted in the middle of the source's upgrade, if a newer leader takes over while the log is copied.
+- The hash has 15 bits, so one stale order in 32,768 passes as before.
+- The source's state does not change if an operator undoes an order that it never heard of, by putting the earlier disks back. Copies that hold such an order still carry it out.
 
 ## Test
 
-`StaleRefillTest`, whose two cases are expected to fail.
+`StaleRefillTest`. The random runs now expect an abandonment to hold against every refill.

@@ -22,6 +22,7 @@ import feedshift.core.api.DcState;
 import feedshift.core.api.DcState.Phase;
 import feedshift.core.api.DcState.Refill;
 import feedshift.core.api.Eras;
+import feedshift.core.api.PeerCount;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -84,6 +85,7 @@ final class Warden {
 
   private boolean isConfirmed;
   private boolean isTurnedAway;
+  private boolean isCalledOff;
   private boolean wasForked;
 
   /** When this replica was last current and had an origin that serves, or null. */
@@ -202,14 +204,28 @@ final class Warden {
         && !DcState.isAbandoned(own.peer())
         && Math.min(now() - peerServedAt, mirrorStillMillis) > SILENCE_TO_ABANDON_MILLIS) {
       // A side that has never joined gets a lineage for this.
-      long gone = own.peer() == 0 ? DcState.drawLineage(loop.random()) : own.peer();
-      LOG.warn("An operator has abandoned the {}", dc.other());
-      beforeAbandonment = own;
-      record(own.pairedWith(DcState.abandoned(gone)));
+      abandon(own, own.peer() == 0 ? DcState.drawLineage(loop.random()) : own.peer());
     }
     if (beforeAbandonment != null) {
       throw new Refused(Refused.Reason.NOT_READY, "not all mirrored events are shown yet");
     }
+  }
+
+  /** Records an abandonment again, so that no refill that was ordered before it can end it. */
+  void callOffRefills(long seenVersion) {
+    Origin own = ledger.origin();
+    if (own != null
+        && mayMakeCuts()
+        && DcState.isAbandoned(own.peer())
+        && PeerCount.of(own.version()) == PeerCount.of(seenVersion)) {
+      abandon(own, own.peer());
+    }
+  }
+
+  private void abandon(Origin own, long gone) {
+    LOG.warn("An operator has abandoned the {}", dc.other());
+    beforeAbandonment = own;
+    record(own.pairedWith(DcState.abandoned(gone)));
   }
 
   /** Call once all mirrored events are visible, since gateways then take the cut to be complete. */
@@ -277,7 +293,7 @@ final class Warden {
   void committed() {
     showsMirrored = false;
     if (beforeAbandonment != null
-        && Objects.requireNonNull(ledger.origin()).version() > beforeAbandonment.version() + 1) {
+        && Objects.requireNonNull(ledger.origin()).version() > beforeAbandonment.pairedWith(0).version()) {
       beforeAbandonment = null;
     }
     if (wasForked && !isForked(ledger.origin())) {
@@ -353,7 +369,8 @@ final class Warden {
         peerEras.ageMillis(now()),
         peerEras.servedIn(),
         DcState.isAbandoned(origin.peer()) && phase(origin) == Phase.SERVING && !showsMirrored,
-        neededEvents(origin.halt()));
+        neededEvents(origin.halt()),
+        isCalledOff && origin.phase() == Phase.REFILLING);
   }
 
   private List<Long> neededEvents(@Nullable Halt halt) {
@@ -421,7 +438,8 @@ final class Warden {
         !isChecked,
         origin.halt() == null || unstoppedAt == null ? 0 : Math.max(1, now() - unstoppedAt),
         ledger.viewsAbroad(),
-        !leads);
+        !leads,
+        true);
   }
 
   /** The optional views that the other data center last said it has, if it serves. */
@@ -521,6 +539,14 @@ final class Warden {
       return;
     }
     noteIfUnstopped(own);
+    boolean seemsCalledOff = Pairing.isCalledOff(own, other);
+    // A source that lags or may be on old disks can still turn out to have the right state.
+    if (!other.isFollower()) {
+      isCalledOff = seemsCalledOff && other.origin().isServing() && !other.isUnchecked();
+    }
+    if (seemsCalledOff) {
+      return;
+    }
     isTurnedAway = own.phase() == Phase.FOUNDING && judge(own, other).equals(own);
     if (leads && !isRecording) {
       Origin next = judge(own, other);
@@ -584,6 +610,10 @@ final class Warden {
     if (halt != null) {
       return "the %s has stopped: %s. Bring back its newest disks, if they exist. %s"
           .formatted(dc, halt.reason(), remedy);
+    }
+    if (isCalledOff && origin.phase() == Phase.REFILLING) {
+      return "the disks of the %s are from a refill that was called off or has ended since. Bring back its newest disks, if they exist. %s"
+          .formatted(dc, remedy);
     }
     return switch (origin.phase()) {
       case FOUNDING ->

@@ -3,6 +3,7 @@ package feedshift.simulation;
 import feedshift.core.api.DcApi;
 import feedshift.core.api.DcState;
 import feedshift.core.api.LogApi;
+import feedshift.core.api.PeerCount;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.runtime.Method;
@@ -68,10 +69,15 @@ final class SideCommands {
   }
 
   void abandon(Dc gone) {
+    var seen = new DcApi.Seen(awaitState(gone.other(), _ -> true).version());
     await(
         () -> {
           var _ = askControl(gone.other(), DcApi.ABANDON_PEER, Method.NONE);
-          return isAbandoned(gone);
+          var _ = askControl(gone.other(), DcApi.CALL_OFF_REFILLS, seen);
+          return state(gone.other())
+              .filter(state -> DcState.isAbandoned(state.peerLineage()))
+              .filter(state -> PeerCount.of(state.version()) > PeerCount.of(seen.version()))
+              .isPresent();
         },
         () -> "the " + gone + " cannot be abandoned: " + state(gone.other()));
     cluster.diary.note("the " + gone + " is abandoned");

@@ -24,10 +24,7 @@ import java.util.random.RandomGenerator;
 final class SidesStory {
   private static final long WITNESS = Scenario.CROWD + 2000;
 
-  /**
-   * A refill's control records its start, its source, and then that the source has accepted it.
-   * Until then it has the open bugs of {@link StaleRefillTest}, so no copy is taken.
-   */
+  /** A refill's control records its start, its source, and then that the source has accepted it. */
   private static final int ACCEPTED = 3;
 
   /** How a data center goes away. */
@@ -258,12 +255,11 @@ final class SidesStory {
         commands.awaitState(dc, state -> state.version() >= ACCEPTED);
       }
       absences.cutLink();
-      boolean isAccepted = commands.awaitState(dc, _ -> true).version() >= ACCEPTED;
       keepDown(dc);
       abandon(dc);
       absences.healLink();
       absences.revive();
-      if (isAccepted && !staysAbandoned(dc)) {
+      if (!staysAbandoned(dc)) {
         throw new AssertionError("the " + dc + " was abandoned, and is back without a new refill");
       }
       run.step("refill the " + dc + " anew");

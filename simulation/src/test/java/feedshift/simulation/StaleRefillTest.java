@@ -2,15 +2,16 @@ package feedshift.simulation;
 
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Dc;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Open bugs: a refill that has not recorded its source's acceptance passes for a new one for ever.
+ * Disks keep the order of a refill for ever, but it must not take effect once it is out of date.
  */
 class StaleRefillTest {
   private final SimWorld world = new SimWorld(1);
@@ -18,33 +19,51 @@ class StaleRefillTest {
   private final SideCommands commands = new SideCommands(cluster);
   private final App app = new App(cluster);
 
-  @Test
-  void disksFromTheStartOfARefillDoNotBeginItAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void disksFromTheStartOfARefillDoNotBeginItAgain(boolean isStartedOver) {
     cluster.cutLink();
-    long _ = commands.orderRefill(Dc.WEST);
+    long first = commands.orderRefill(Dc.WEST);
     world.runFor(Duration.ofSeconds(2));
     Disks old = Disks.of(cluster);
-    long lineage = commands.orderRefill(Dc.WEST);
+    long lineage = isStartedOver ? commands.orderRefill(Dc.WEST) : first;
     world.heal();
     commands.awaitRefill(Dc.WEST, lineage);
     cluster.cutLink();
     app.save(Dc.WEST, app.photo(AUTHOR, 1));
+    Disks newest = Disks.of(cluster);
 
     old.putBack(cluster.nodes(Dc.WEST));
     world.heal();
     world.runFor(Duration.ofSeconds(8));
     Http.Reply reply = app.once(Dc.WEST, App.read(OF_AUTHOR + "/counters"));
-    assumeTrue(reply.status() == 503, () -> "expected to fail: it answers " + reply.text());
+    assertThat(reply.status()).as(reply.text()).isEqualTo(503);
+    assertThat(reply.text()).contains("called off or has ended");
+
+    for (int node : cluster.nodes(Dc.WEST)) {
+      newest.putBack(node);
+      world.runFor(Duration.ofSeconds(1));
+    }
+    commands.awaitReady(Dc.WEST);
+    cluster.await(
+        () -> app.get(Dc.EAST, OF_AUTHOR + "/posts/1").status() == 200,
+        Duration.ofSeconds(10),
+        () -> "the write that was not mirrored is gone");
   }
 
-  @Test
-  void anAbandonmentCallsOffARefillThatItsSourceHasNotHeardOf() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAbandonmentCallsOffARefillThatItsSourceHasNotHeardOf(boolean wasAbandoned) {
     cluster.cutLink();
+    if (wasAbandoned) {
+      commands.abandon(Dc.WEST);
+    }
     long _ = commands.orderRefill(Dc.WEST);
     commands.abandon(Dc.WEST);
 
     world.heal();
     world.runFor(Duration.ofSeconds(8));
-    assumeTrue(commands.isAbandoned(Dc.WEST), "expected to fail: the west is back");
+    assertThat(commands.isAbandoned(Dc.WEST)).isTrue();
+    commands.awaitRefill(Dc.WEST, commands.orderRefill(Dc.WEST));
   }
 }

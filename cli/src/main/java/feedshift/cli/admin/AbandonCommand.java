@@ -5,6 +5,7 @@ import feedshift.cli.cluster.Target;
 import feedshift.cli.console.Deadline;
 import feedshift.cli.console.Failure;
 import feedshift.core.api.DcState;
+import feedshift.core.api.PeerCount;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import java.time.Duration;
@@ -49,7 +50,7 @@ public final class AbandonCommand implements Callable<Integer> {
       if (before.isServing() && before.peerLineage() == 0) {
         RefillCommand.requireExpectsAJoin(target, survivor);
       }
-      if (!Deadline.after(WAIT).await(() -> tryToAbandon(probe))) {
+      if (!Deadline.after(WAIT).await(() -> tryToAbandon(probe, before))) {
         throw whyNot(probe);
       }
     }
@@ -59,10 +60,14 @@ public final class AbandonCommand implements Callable<Integer> {
     return 0;
   }
 
-  private boolean tryToAbandon(Probe probe) {
+  private boolean tryToAbandon(Probe probe, DcState before) {
     isHeard = probe.abandonPeerOf(gone.other());
+    boolean awaitsRecord =
+        DcState.isAbandoned(before.peerLineage())
+            && (!isHeard || probe.callOffRefillsFrom(gone.other(), before));
     DcState state = probe.state(gone.other());
-    return state != null && state.hasGoneOnAlone();
+    return state != null && state.hasGoneOnAlone()
+ && !(awaitsRecord && PeerCount.of(state.version()) == PeerCount.of(before.version()));
   }
 
   private Failure whyNot(Probe probe) {

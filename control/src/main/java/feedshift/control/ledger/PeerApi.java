@@ -53,6 +53,7 @@ public final class PeerApi {
    * @param stoppedMillis how long ago it saw its data center stop, or 0 if it has not seen that
    * @param callersViews the caller's side's, as it has them on record
    * @param isFollower whether it does not lead, and so may lack the newest records
+   * @param countsPeers whether its release keeps a {@code PeerCount} and seals the order of a refill
    */
   public record Introduction(
       Origin origin,
@@ -68,7 +69,8 @@ public final class PeerApi {
       boolean isUnchecked,
       long stoppedMillis,
       ViewApi.@Nullable States callersViews,
-      boolean isFollower) {
+      boolean isFollower,
+      boolean countsPeers) {
     /** That of a side which knows none of the caller's views. */
     public Introduction(
         Origin origin,
@@ -97,7 +99,8 @@ public final class PeerApi {
           isUnchecked,
           stoppedMillis,
           null,
-          false);
+          false,
+          true);
     }
   }
 

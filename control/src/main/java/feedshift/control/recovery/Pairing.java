@@ -85,6 +85,20 @@ public final class Pairing {
     return other.origin().isServing() && other.isUnchecked();
   }
 
+  /**
+   * Whether this side is in a refill that the other has left behind. Either its order no longer
+   * holds, or it had once come further than these disks show.
+   */
+  public static boolean isCalledOff(Origin own, Introduction other) {
+    Origin source = other.origin();
+    boolean hasGoneBack =
+        other.countsPeers()
+            && source.peer() == own.lineage()
+            && source.listsPeersRefill()
+            && !own.listsOwnRefill();
+    return own.phase() == Phase.REFILLING && (hasGoneBack || !source.isSourceOf(own));
+  }
+
   /** Whether an abandonment would not hold, or would leave behind a side that answers. */
   public static boolean barsAbandonment(Origin theirs) {
     return theirs.isServing() || theirs.isNewRefill();
@@ -117,6 +131,9 @@ public final class Pairing {
   }
 
   private Origin whileRefilling() {
+    if (isCalledOff(own, other)) {
+      return own;
+    }
     if (own.peer() == 0 && theirs.phase() == Phase.SERVING && !mayBeOnOldDisks(other)) {
       return own.pairedWith(theirs.lineage());
     }
@@ -137,6 +154,7 @@ public final class Pairing {
     return isNamed()
         && !names()
         && theirs.phase() == Phase.REFILLING
+        && (own.isSourceOf(theirs) || !other.countsPeers())
         && (isSurelyNew || !(DcState.isAbandoned(own.peer()) || own.isLeftBehind()));
   }
 
@@ -203,6 +221,7 @@ public final class Pairing {
   private Origin pair() {
     Origin next = names() ? own : own.pairedWith(theirs.lineage());
     next = hasLaterRefill() ? next.with(theirs.refills()) : next;
+    next = theirs.listsOwnRefill() && !next.listsPeersRefill() ? next.listingPeersRefill() : next;
     return own.halt() == null ? next : next.haltedBy(null);
   }
 

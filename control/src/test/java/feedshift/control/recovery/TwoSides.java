@@ -2,6 +2,7 @@ package feedshift.control.recovery;
 
 import feedshift.control.ledger.Origin;
 import feedshift.control.ledger.PeerApi.Introduction;
+import feedshift.core.api.DcApi.RefillOrder;
 import feedshift.core.api.DcState;
 import feedshift.core.api.DcState.Phase;
 import feedshift.core.api.DcState.Refill;
@@ -151,10 +152,13 @@ record TwoSides(Side east, Side west, boolean isLinked, int drawn) {
   }
 
   TwoSides refillBegun(Dc dc) {
-    long replaced = side(dc.other()).origin.peer();
+    Origin source = side(dc.other()).origin;
+    long replaced = source.peer();
     long upper = replaced == 0 ? 20 + drawn : replaced >>> 32;
+    long lineage =
+        RefillOrder.sealed(upper << 32 | (long) drawn << 16 | 1, source.lineage(), replaced, source.version());
     Origin fresh =
-        new Origin(1, upper << 32 | (2L * drawn + 1), Phase.REFILLING, 0, List.of(), null);
+        new Origin(1, lineage, Phase.REFILLING, 0, List.of(), null);
     return new TwoSides(east, west, isLinked, drawn + 1).with(dc, side(dc).startedOn(fresh));
   }
 

@@ -37,10 +37,16 @@ public final class Remains {
     Entry last = offered.getLast();
     long end = damage.offset() + offered.stream().mapToLong(Entry::size).sum();
     RecordCursor next = new RecordCursor(damage.segment(), end);
-    boolean endsRight =
-        next.holds(last.index() + 1)
-            ? last.term() <= next.term()
-            : end == damage.segment().size() && last.term() <= log.last().term();
+    boolean endsRight;
+    if (next.holds(last.index() + 1)) {
+      // Only an internal record begins a term.
+      endsRight = next.isInternal() ? last.term() <= next.term() : last.term() == next.term();
+    } else {
+      boolean endsLog = last.index() == log.last().index();
+      endsRight =
+          end == damage.segment().size()
+              && (endsLog ? last.term() == log.last().term() : last.term() <= log.last().term());
+    }
     return endsRight && offered.getFirst().term() >= log.termAt(damage.index() - 1);
   }
 

@@ -130,17 +130,39 @@ public final class Ledger {
 
   /**
    * Readers had seen the events of a refill's first cut in an order that is lost, so it stays
-   * whole.
+   * whole. The same may be true after control's disks were put back.
    */
   private void addToHistory(HomeCut before, HomeCut cut) {
     Origin known = origin;
-    if (known != null
-        && known.refills().stream()
-            .anyMatch(refill -> refill.dc() == dc && new HomeCut(refill.kept()).holds(before))) {
+    if (!HomeHistory.isLarge(before, cut)
+        || mayHaveBeenInLostCuts(before, cut)
+        || (known != null
+            && known.refills().stream()
+                .anyMatch(
+                    refill -> refill.dc() == dc && new HomeCut(refill.kept()).holds(before)))) {
       history.add(cut);
     } else {
       history.addInParts(before, cut);
     }
+  }
+
+  /**
+   * The log's nodes restart when control has gone back, so an era then lists a partition's length,
+   * or has yet to learn it. After a mere outage of control, it lists none.
+   */
+  private boolean mayHaveBeenInLostCuts(HomeCut before, HomeCut cut) {
+    Eras known = eras;
+    for (Eras.Era era : known == null ? List.<Eras.Era>of() : known.all()) {
+      for (int partition = 0; partition < layout.partitions(); partition++) {
+        long from = before.positions()[partition];
+        long kept = era.kept()[layout.stream(dc, partition)];
+        if (from < cut.positions()[partition]
+            && (kept == Eras.Era.UNKNOWN || (kept != Eras.Era.ALL && from < kept))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The record goes on to give each shard of a new store its state. */

@@ -34,7 +34,7 @@ A run takes about 10 s on one core.
 | [A refill trusted a source on old disks](../bugs/refill-trusts-a-source-on-old-disks.md) | fixed |
 | [A refilled survivor made every chain reload](../bugs/refilled-side-that-abandons-makes-every-chain-reload.md) | fixed |
 | A refill's order on a full disk logged an error | it is now refused with its cause |
-| [A stale refill passes for a new one](../bugs/stale-refill-passes-for-a-new-one.md) | **open** |
+| [A stale refill passes for a new one](../bugs/stale-refill-passes-for-a-new-one.md) | fixed in 0.9.3 |
 | The simulated operator erred, as by giving up a log that `--trust-old-logs` takes, or by not vouching | mended |
 | The checker did not know what the runbook says of a lone side's refill: sessions get 409, exports start over, and views are off | it has the reach `LONE_REFILL` for that |
 
@@ -45,9 +45,10 @@ Three failures are **open, and have no scripted test.**
 - In seed 37 of 9c1c2b9d, with the erasure fixes undone, a control replica stayed out with the same words, and the side stayed stopped. The cause is not known.
 - In seed 55 of 4f615c71, a refresh got 503 twice for its session, at a time that the checker does not excuse. It is not known whether the product or the checker is wrong.
 
-On the final code, 928984bf, the fresh seeds 7000 to 7379 ran. 376 passed, and none had a wrong answer. **Four failed, and are not yet explained:**
+On the final code, 928984bf, the fresh seeds 7000 to 7379 ran. 376 passed, and none had a wrong answer. **Four failed:**
 
-- In 7198 and 7260, the west had stopped, and was still not ready after 120 s.
+- In 7198 and 7260, the west had stopped, and was still not ready after 120 s. The harness was wrong. It drew a copy from before the west had joined, so the west restarted on its newest disks and went on taking writes.
+  The "newest" disks that it got afterwards were old by then, and it rightly stopped. On that commit both seeds pass once the copy holds the west's disks, and only such copies are drawn now.
 - In 7187 and 7279, one refresh got 503 for its session, at a time that the checker does not excuse.
 
 ## The old seeds

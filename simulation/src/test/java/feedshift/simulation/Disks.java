@@ -23,6 +23,10 @@ record Disks(Cluster cluster, List<SimDisk.Snapshot> byNode) {
         .toArray();
   }
 
+  boolean hasDisksOf(Dc dc) {
+    return cluster.nodes(dc)[0] < byNode.size();
+  }
+
   /** Restarts these nodes on their copies. */
   void putBack(int... nodes) {
     cluster.diary.note(

@@ -188,7 +188,7 @@ final class SidesStory {
       keepDown(dc);
     }
     switch (remains) {
-      case OLD_DISKS -> anyCopy().restore(cluster.nodes(dc));
+      case OLD_DISKS -> anyCopyOf(dc).restore(cluster.nodes(dc));
       case NO_DISKS -> wipe(dc, _ -> true);
       case LOG_DISKS -> {
         wipe(dc, node -> !cluster.has(node, Role.LOG));
@@ -298,8 +298,10 @@ final class SidesStory {
     }
   }
 
-  private Disks anyCopy() {
-    return copies.get(random.nextInt(copies.size()));
+  /** A copy from before a side joined would leave it on its newest disks. */
+  private Disks anyCopyOf(Dc dc) {
+    List<Disks> held = copies.stream().filter(copy -> copy.hasDisksOf(dc)).toList();
+    return held.get(random.nextInt(held.size()));
   }
 
   /** Nobody vouches for the old disks, so every answer must hold, and nothing may be lost. */
@@ -309,7 +311,7 @@ final class SidesStory {
     int[] nodes = random.nextBoolean() ? cluster.nodes(dc) : Disks.ofLogAndControl(cluster, dc);
     absences.leaves(dc);
     Disks newest = Disks.of(cluster);
-    anyCopy().putBack(nodes);
+    anyCopyOf(dc).putBack(nodes);
     cluster.world.runFor(Duration.ofMillis(random.nextInt(8000)));
 
     run.step("the " + dc + " gets its newest disks");

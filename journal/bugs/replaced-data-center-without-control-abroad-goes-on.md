@@ -10,12 +10,12 @@ All of the west's machines were replaced in a partition. The old ones then reach
 
 ## Cause
 
-`Fence.mayBeOnAnIsland` greets the remaining nodes only while one of the node's own control nodes is silent. A data center that was replaced whole has all three.
+`Fence.mayBeOnAnIsland` greeted the remaining nodes only while one of the node's own control nodes was silent. A data center that was replaced whole has all three.
 
 ## Fix
 
-It is open, and no fix was tried. Greeting all nodes whenever the other side's control is silent should mend it. That adds calls to every partition, and there was no time to test it before the release.
+A node greets the remaining nodes in turn whenever all of the other side's control nodes are silent. In a partition, that costs each gateway, log node and control node about two more calls a second.
 
 ## Test
 
-`faults/replaced_data_center_that_reaches_no_control_goes_on.py`, which `faults/open.txt` lists.
+`faults/replaced_data_center_that_reaches_no_control_goes_on.py`, and `ReplacedMachineTest.aReplacedDataCenterStopsThoughItReachesNoControlNodeAbroad`.

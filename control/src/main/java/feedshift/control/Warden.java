@@ -293,7 +293,8 @@ final class Warden {
   void committed() {
     showsMirrored = false;
     if (beforeAbandonment != null
-        && Objects.requireNonNull(ledger.origin()).version() > beforeAbandonment.pairedWith(0).version()) {
+        && Objects.requireNonNull(ledger.origin()).version()
+            > beforeAbandonment.pairedWith(0).version()) {
       beforeAbandonment = null;
     }
     if (wasForked && !isForked(ledger.origin())) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines of the west run on, although they were abandoned or replaced. */
 class LeftBehindTest {
@@ -90,8 +89,8 @@ class LeftBehindTest {
 
   /** One of the two has an empty disk, and so has known the node only by the newer file. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void twoControlNodesWithAnOlderFileOustNoSuccessor(boolean byHand) {
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void twoControlNodesWithAnOlderFileOustNoSuccessor(boolean byHand, boolean restarts) {
     int row = cluster.nodes(WEST, Role.ROW)[0];
     int[] control = cluster.nodes(WEST, Role.CONTROL);
     ClusterConfig stale = cluster.files.newest();
@@ -101,6 +100,11 @@ class LeftBehindTest {
     world.disk(control[2]).wipe();
     cluster.start(control[2]);
     runSeconds(1);
+    if (restarts) {
+      cluster.kill(control[2]);
+      cluster.start(control[2]);
+      runSeconds(1);
+    }
     cluster.files.copy(stale, control[1], control[2]);
     old.resume();
     runSeconds(3);

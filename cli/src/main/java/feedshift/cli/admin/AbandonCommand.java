@@ -66,8 +66,9 @@ public final class AbandonCommand implements Callable<Integer> {
         DcState.isAbandoned(before.peerLineage())
             && (!isHeard || probe.callOffRefillsFrom(gone.other(), before));
     DcState state = probe.state(gone.other());
-    return state != null && state.hasGoneOnAlone()
- && !(awaitsRecord && PeerCount.of(state.version()) == PeerCount.of(before.version()));
+    return state != null
+        && state.hasGoneOnAlone()
+        && !(awaitsRecord && PeerCount.of(state.version()) == PeerCount.of(before.version()));
   }
 
   private Failure whyNot(Probe probe) {

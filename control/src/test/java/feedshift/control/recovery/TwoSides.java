@@ -156,9 +156,9 @@ record TwoSides(Side east, Side west, boolean isLinked, int drawn) {
     long replaced = source.peer();
     long upper = replaced == 0 ? 20 + drawn : replaced >>> 32;
     long lineage =
-        RefillOrder.sealed(upper << 32 | (long) drawn << 16 | 1, source.lineage(), replaced, source.version());
-    Origin fresh =
-        new Origin(1, lineage, Phase.REFILLING, 0, List.of(), null);
+        RefillOrder.sealed(
+            upper << 32 | (long) drawn << 16 | 1, source.lineage(), replaced, source.version());
+    Origin fresh = new Origin(1, lineage, Phase.REFILLING, 0, List.of(), null);
     return new TwoSides(east, west, isLinked, drawn + 1).with(dc, side(dc).startedOn(fresh));
   }
 

@@ -6,6 +6,7 @@ import feedshift.core.config.Revocations;
 import feedshift.core.config.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropped those of them that a later file lacked without naming them as removed. That may
  *     have been a hand edit or another line of edits, so one node's word does not end them
  *     elsewhere, and a file of a higher generation may bring them back
+ * @param onlyListed the nodes whose machine this disk knows only from its first file
  */
 public record Roster(
     String cluster,
@@ -27,12 +29,19 @@ public record Roster(
     List<Seat> seats,
     List<Token> tokens,
     List<Token> dropped,
-    Revocations revocations) {
+    Revocations revocations,
+    List<Integer> onlyListed) {
   /** The {@link Machines#idOf} a node's machine. */
   public record Seat(long machine) {}
 
   static Roster empty(String cluster) {
-    return new Roster(cluster, 0, List.of(), List.of(), List.of(), Revocations.NONE);
+    return new Roster(cluster, 0, List.of(), List.of(), List.of(), Revocations.NONE, List.of());
+  }
+
+  /** Before it follows its first file, which has so many nodes. */
+  Roster onlyListing(int nodes) {
+    List<Integer> all = IntStream.range(0, nodes).boxed().toList();
+    return new Roster(cluster, generation, seats, tokens, dropped, revocations, all);
   }
 
   /** All that this node must refuse. */
@@ -44,7 +53,13 @@ public record Roster(
   Roster dropping(List<Token> more) {
     List<Token> news = more.stream().filter(token -> !revocations.hasToken(token)).toList();
     return new Roster(
-        cluster, generation, seats, union(tokens, news), union(dropped, news), revocations);
+        cluster,
+        generation,
+        seats,
+        union(tokens, news),
+        union(dropped, news),
+        revocations,
+        onlyListed);
   }
 
   /** How a file shows that it is older than one that the cluster has had, or null. */
@@ -103,9 +118,19 @@ public record Roster(
     if (former == machine) {
       return this;
     }
+    // A machine that was only listed may be the newer one.
+    if (onlyListed.contains(node)
+        && Machines.incarnationOf(machine) == Machines.incarnationOf(former)) {
+      return seating(node, machine);
+    }
     return Machines.incarnationOf(machine) < Machines.incarnationOf(former)
         ? with(revocations.withMachine(node, machine, true))
         : seating(node, machine).with(revocations.withMachine(node, former, true));
+  }
+
+  /** After any greeting, whether or not the file admits its machine. */
+  Roster hearing(int node, long machine) {
+    return seats(node, machine) && onlyListed.contains(node) ? seating(node, machine) : this;
   }
 
   /** Whether a node's folder comes from a later address of the same incarnation. */
@@ -118,7 +143,7 @@ public record Roster(
   }
 
   Roster with(Revocations next) {
-    return new Roster(cluster, generation, seats, tokens, dropped, next);
+    return new Roster(cluster, generation, seats, tokens, dropped, next, onlyListed);
   }
 
   private long machineOf(int node) {
@@ -127,12 +152,14 @@ public record Roster(
 
   Roster seating(int node, long machine) {
     List<Seat> next = new ArrayList<>(seats);
+    List<Integer> unmet = onlyListed;
     if (node == next.size()) {
       next.add(new Seat(machine));
     } else {
       next.set(node, new Seat(machine));
+      unmet = onlyListed.stream().filter(other -> other != node).toList();
     }
-    return new Roster(cluster, generation, List.copyOf(next), tokens, dropped, revocations);
+    return new Roster(cluster, generation, List.copyOf(next), tokens, dropped, revocations, unmet);
   }
 
   private Roster withTokensOf(ClusterConfig file) {
@@ -146,7 +173,8 @@ public record Roster(
         seats,
         known,
         known.stream().filter(token -> !token.isIn(file)).toList(),
-        revocations);
+        revocations,
+        onlyListed);
   }
 
   private static List<Token> union(List<Token> some, List<Token> more) {

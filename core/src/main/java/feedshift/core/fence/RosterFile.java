@@ -16,8 +16,10 @@ final class RosterFile {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
   private static final int VERSION = 1;
 
-  /** Up to release 0.8.0, a roster ended before the moves of log seats. */
-  private static final Codec<Roster> CODEC = Codec.of(Roster.class).paddedWithZeros(1);
+  /**
+   * Up to release 0.8.0, a roster ended before the moves of log seats, and up to 0.9.2 after them.
+   */
+  private static final Codec<Roster> CODEC = Codec.of(Roster.class).paddedWithZeros(2);
 
   private final SmallFile<Roster> file;
   private volatile @Nullable Roster saved;

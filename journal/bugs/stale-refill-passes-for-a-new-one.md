@@ -31,8 +31,9 @@ Having the command repeat its word to the source was not built, because a refill
 
 - A refill that release 0.9.2 ordered, and that was not accepted before its side was upgraded, must be ordered again. So must one that a source's leader of 0.9.2 accepted in the middle of the source's upgrade, if a newer leader takes over while the log is copied.
 - The hash has 15 bits, so one stale order in 32,768 passes as before.
-- The source's state does not change if an operator undoes an order that it never heard of, by putting the earlier disks back. Copies that hold such an order still carry it out.
+- **One case is open.** The source's state does not change if an operator undoes an order that it never heard of, by putting the earlier disks back. Copies that hold such an order still carry it out.
+  Calling orders off at each restart of the peer would also hit a refill that is ordered just after one, which is the usual case.
 
 ## Test
 
-`StaleRefillTest`. The random runs now expect an abandonment to hold against every refill.
+`StaleRefillTest`, whose open case is expected to fail. The random runs now expect an abandonment to hold against every refill.

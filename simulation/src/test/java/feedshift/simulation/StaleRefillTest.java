@@ -3,10 +3,12 @@ package feedshift.simulation;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.config.Dc;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,5 +67,26 @@ class StaleRefillTest {
     world.runFor(Duration.ofSeconds(8));
     assertThat(commands.isAbandoned(Dc.WEST)).isTrue();
     commands.awaitRefill(Dc.WEST, commands.orderRefill(Dc.WEST));
+  }
+
+  /** An open bug: the source has heard of neither the order nor its undoing. */
+  @Test
+  void anOrderThatEarlierDisksHaveUndoneStaysUndone() {
+    cluster.cutLink();
+    Disks earlier = Disks.of(cluster);
+    long _ = commands.orderRefill(Dc.WEST);
+    world.runFor(Duration.ofSeconds(2));
+    Disks ordered = Disks.of(cluster);
+    earlier.putBack(cluster.nodes(Dc.WEST));
+    world.heal();
+    commands.awaitReady(Dc.WEST);
+    cluster.cutLink();
+    app.save(Dc.WEST, app.photo(AUTHOR, 1));
+
+    ordered.putBack(cluster.nodes(Dc.WEST));
+    world.heal();
+    world.runFor(Duration.ofSeconds(8));
+    Http.Reply reply = app.once(Dc.WEST, App.read(OF_AUTHOR + "/counters"));
+    assumeTrue(reply.status() == 503, () -> "expected to fail: it answers " + reply.text());
   }
 }

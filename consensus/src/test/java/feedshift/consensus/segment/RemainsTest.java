@@ -42,7 +42,7 @@ class RemainsTest {
     log.append(List.of(destroyed));
     List.of(later).forEach(entry -> log.append(List.of(entry)));
     log.sync();
-    disk.damage(file, (int) start, destroyed.size());
+    disk.damage(file, start, destroyed.size());
 
     return Remains.fit(
         log, Objects.requireNonNull(log.findDamage(2)), List.of(startOfTerm(2, offeredTerm)));

@@ -26,12 +26,19 @@ It costs each log node one small read, upload and sync every 10 seconds, a new k
 At first, an owner abroad was a witness while its archive's setting was unchanged. An independent test, by a model, gave a copy's west its own archive at the same path, and it vouched for the east.
 Claims now carry the time of the cluster's first one, and an owner with a later time is no witness (`copys_west_vouches_for_its_east_on_the_originals_archive`).
 
-**Still open:** a copy's uploads can bring purged texts into the original's archive, which stay until its next purge or pass (`copy_puts_purged_texts_into_the_originals_archive`).
-Refusing those uploads would fill the disks of a restored cluster. An untried design has a node without a claim change a marker before and after each upload. The owner adds the marker to `Eraser.coverage`, and so repeats its last purge. A long drill would then keep the original reading its whole archive.
+Release 0.9.3 closes three more ways, each by looking for what has changed in the archive since the copy was made.
+
+- **A copy's uploads brought purged texts into the original's archive.** Refusing them would fill the disks of a restored cluster. So a node without a claim changes a mark before and after each upload, and the owners repeat their last purge when a mark is new. A long drill that takes writes thus keeps the original reading its archive.
+- **A copy whose west had an image of its archive vouched for its east,** even against a running original. Each holder now notes in the archive how far the other side had come (`Run`), and a side that does not know that part of its own past is no witness. Having the witnesses remember the holder's stamp was dropped: a side that runs on in a partition, and is then refilled, would have needed an operator.
+- **A copy of a cluster that had never run 0.9.2 found no claims, and made them,** as in the rehearsal of an upgrade. The earlier release's probe now stands for its claim (`EarlierOwner`). A node is a copy if that probe is written again while it runs, or was last written before its data folder was made.
+
+That costs each log node one more small upload every 10 seconds, and a small read for each log node of its side. The first purge after an upgrade from 0.9.1 or earlier takes 75 seconds longer.
 
 Two other designs were dropped. New keys for erased objects would need the old ones deleted, which is the same harm. A claim that is bound to the machine's boot would be lost in every power failure.
 
-Two copies still pass for the original. One is of a cluster that has never run 0.9.2, whose archive has no claims. The other has the same disk images and host names, while the original stays stopped. Nothing that a node can see tells that from a restart.
+**Still open, and no fix is possible while erasure overwrites:** a copy with the same disk images and host names, while the original has not run since. Every node then sees exactly what it sees in a restart, after which a purge must empty the archive. The original's return is exactly a restore of both sides.
+Only an encrypted archive with its keys on the nodes' disks would end that, and it could never free an object. The same holds for one side: if only the original's east has run since, and the copy's west has an image of its archive, the copy is a restored east.
+A stopped original of a release before 0.9.2 has left no stamp and no host, so any image of its disks passes for it.
 
 ## Test
 
@@ -39,3 +46,5 @@ Two copies still pass for the original. One is of a cluster that has never run 0
 The scripts are `commands_for_a_copied_folder_act_on_the_original` and `copy_of_a_cluster_erases_the_originals_posts`. The second took for granted that the copy starts. It now does what the refusal says, and its verdict is unchanged.
 
 `CopiedClusterTest` has the drill, the restore and the refill. Its drill fails if every node counts as an owner. The script `copy_of_a_renamed_cluster_erases_the_originals_posts` has a copied folder whose original is stopped.
+
+For 0.9.3, `CopiedClusterTest` has a case for each of the three ways, and the open one is marked as expected to fail. The scripts are `copy_puts_purged_texts_into_the_originals_archive` and `upgraded_copy_erases_the_originals_posts`.

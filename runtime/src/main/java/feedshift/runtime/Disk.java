@@ -33,4 +33,9 @@ public interface Disk {
   default String identity() {
     return "";
   }
+
+  /** When this folder was made, in Unix milliseconds, or 0 if the disk does not know. */
+  default long createdAt() {
+    return 0;
+  }
 }

@@ -41,6 +41,11 @@ public abstract class ForwardingDisk implements Disk {
     return inner.identity();
   }
 
+  @Override
+  public long createdAt() {
+    return inner.createdAt();
+  }
+
   /** A file that passes all but its writes on to another. */
   public abstract static class File implements DiskFile {
     protected final DiskFile inner;

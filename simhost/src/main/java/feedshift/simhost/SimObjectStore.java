@@ -31,6 +31,7 @@ public final class SimObjectStore {
 
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private final Map<String, Set<Integer>> readers = new TreeMap<>();
+  private final Map<String, Long> writtenAt = new TreeMap<>();
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
   private String location = "first";
@@ -101,6 +102,7 @@ public final class SimObjectStore {
         }
         if (state != State.DROPS_WRITES) {
           objects.put(key, bytes);
+          writtenAt.put(key, host.wallMillis());
         }
       }
 
@@ -124,7 +126,7 @@ public final class SimObjectStore {
         requireUp();
         String next = objects.higherKey(after);
         return next != null && next.startsWith(folder + "/") && state != State.HIDES_OBJECTS
-            ? List.of(new Listed(next, size(next)))
+            ? List.of(new Listed(next, size(next), writtenAt.getOrDefault(next, 0L)))
             : List.of();
       }
 

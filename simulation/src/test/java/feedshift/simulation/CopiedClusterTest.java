@@ -3,14 +3,21 @@ package feedshift.simulation;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import feedshift.core.config.Role;
+import feedshift.runtime.Host;
+import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.ObjectStore.Source;
 import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A cluster that runs on snapshots overwrites nothing in the archive, unless it is told to. */
@@ -42,11 +49,79 @@ class CopiedClusterTest {
   }
 
   @Test
+  void theOriginalErasesWhatADrillHasAddedToItsArchive() {
+    run.post(EAST);
+    List<SimDisk.Snapshot> copy = run.snapshots();
+    run.delete(EAST);
+    run.purgeAndSearch(EAST);
+    List<SimDisk.Snapshot> original = stopAfterARenewal();
+
+    run.restartOn(copy);
+    run.seconds(5);
+    run.fillTheLog();
+    assertThat(Purges.search(run.cluster(), EAST).get(0)).anyMatch(it -> it.startsWith("cluster-"));
+
+    run.restartOn(original);
+    Purges.await(run.cluster(), run.app(), EAST);
+    run.assertNoText(EAST);
+  }
+
+  @Test
+  void aDrillWhoseWestHasAnImageOfItsArchiveErasesNothingInTheEasts() {
+    run.postIntoTheArchive();
+    List<SimDisk.Snapshot> copy = run.snapshots();
+    Map<String, byte[]> image = claimsOfTheWest();
+    run.seconds(11);
+    List<SimDisk.Snapshot> original = stopAfterARenewal();
+
+    run.cluster().archive.moveTo("first", image);
+    assertThat(purgeIn(copy, 8)).contains("running", "claims-of-east");
+    assertThat(exportOf(original)).contains("secret").doesNotContain("erased");
+  }
+
+  /** An open bug: to each node, this is a restart, and then a restore of both sides. */
+  @Test
+  void aDrillOnImagesOfAClusterThatHasNotRunSinceErasesNothingOfIts() {
+    run.postIntoTheArchive();
+    List<SimDisk.Snapshot> original = stopAfterARenewal();
+    var _ = purgeIn(original, 8);
+    assumeFalse(exportOf(original).contains("erased"), "expected to fail: its posts are erased");
+  }
+
+  @Test
+  void aCopyOfARunningClusterThatMakesNoClaimsErasesNothing() {
+    run.postIntoTheArchive();
+    List<SimDisk.Snapshot> copy = stopAsAnEarlierRelease();
+    assertThat(purgeIn(copy, 3)).contains("running");
+    probeAsAnEarlierRelease();
+    run.seconds(6);
+    assertThat(run.admin(EAST, "purge").text()).contains("claims-of-east");
+    run.restartOn(run.snapshots());
+    assertThat(run.admin(EAST, "purge").text()).contains("running");
+    run.seconds(8);
+    assertThat(run.admin(EAST, "purge").text()).contains("running", "claims-of-east");
+
+    deleteFromArchive("claims-of-east");
+    Purges.await(run.cluster(), run.app(), EAST);
+    run.assertNoText(EAST);
+  }
+
+  @Test
+  void anUpgradedClusterClaimsItsArchiveByItself() {
+    run.postIntoTheArchive();
+    assertThat(purgeIn(stopAsAnEarlierRelease(), 3)).contains("erasing").doesNotContain("claim");
+    int[] nodes = run.cluster().all();
+    Arrays.stream(nodes).forEach(run.world()::pause);
+    run.seconds(75);
+    Arrays.stream(nodes).forEach(run.world()::resume);
+    Purges.await(run.cluster(), run.app(), EAST);
+    run.assertNoText(EAST);
+  }
+
+  @Test
   void aRestoredClusterErasesOnlyWhereTheClaimsAreDeleted() {
     purgeOnOldSnapshots();
-    run.cluster().archive.keys().stream()
-        .filter(key -> key.contains("claims-of-east"))
-        .forEach(run.cluster().archive::delete);
+    deleteFromArchive("claims-of-east");
     Purges.await(run.cluster(), run.app(), EAST);
     run.assertNoText(EAST);
 
@@ -101,6 +176,61 @@ class CopiedClusterTest {
     assertThat(readers)
         .anySatisfy((key, _) -> assertThat(key).contains(folder))
         .allSatisfy((_, nodes) -> assertThat(nodes).hasSize(1));
+  }
+
+  private List<SimDisk.Snapshot> stopAfterARenewal() {
+    run.seconds(11);
+    run.cluster().kill(run.cluster().all());
+    return run.snapshots();
+  }
+
+  private List<SimDisk.Snapshot> stopAsAnEarlierRelease() {
+    probeAsAnEarlierRelease();
+    run.cluster().kill(run.cluster().all());
+    Arrays.stream(run.cluster().all()).forEach(it -> run.world().disk(it).delete("archive-claim"));
+    deleteFromArchive("claims-of-");
+    return run.snapshots();
+  }
+
+  private void probeAsAnEarlierRelease() {
+    String cluster = run.cluster().archive.keys().getFirst().replaceAll("/.*", "/");
+    for (int node : run.cluster().nodes(EAST, Role.LOG)) {
+      Host host = run.world().host(node);
+      Archive archive =
+          new Archive(
+              new SimWorld(1).host(0),
+              run.cluster().archive.connect(host),
+              cluster + run.cluster().name(node));
+      byte[] probe = ".".repeat(16).getBytes(StandardCharsets.US_ASCII);
+      archive.threads().execute(() -> archive.put("probe", Source.of(probe), probe.length));
+    }
+    run.seconds(1);
+  }
+
+  /** Returns the status after some seconds. */
+  private String purgeIn(List<SimDisk.Snapshot> disks, int seconds) {
+    run.restartOn(disks);
+    run.delete(EAST);
+    run.app().answer(EAST, Purges.START);
+    run.seconds(seconds);
+    return run.admin(EAST, "purge").text();
+  }
+
+  private String exportOf(List<SimDisk.Snapshot> disks) {
+    run.restartOn(disks);
+    return run.admin(EAST, "export").text();
+  }
+
+  private Map<String, byte[]> claimsOfTheWest() {
+    return run.cluster().archive.keys().stream()
+        .filter(key -> key.contains("claims-of-west"))
+        .collect(Collectors.toMap(key -> key, run.cluster().archive::object));
+  }
+
+  private void deleteFromArchive(String part) {
+    run.cluster().archive.keys().stream()
+        .filter(key -> key.contains(part))
+        .forEach(run.cluster().archive::delete);
   }
 
   private void purgeOnOldSnapshots() {

@@ -212,7 +212,7 @@ final class Archiver {
       ArchivedSegment damaged = first <= catalog.lastIndex() ? old.find(first) : null;
       if (!archive.isOwned()) {
         // This key follows from the content, so the upload replaces nothing that the owner has.
-        records = archive.put(catalog.recordsName(first), file::read, cursor.offset());
+        records = archive.putAsVisitor(catalog.recordsName(first), file::read, cursor.offset());
       } else if (damaged != null && damaged.size() == cursor.offset()) {
         // Releases before 0.8.0 made other keys, and a new one would leave the damaged object.
         records = damaged.records();

@@ -3,6 +3,7 @@ package feedshift.log.archive;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.ObjectStore.Source;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.time.Duration;
@@ -13,9 +14,11 @@ import org.slf4j.LoggerFactory;
 
 /** Writes a few bytes to the archive now and then, so a wrong setting shows before a disk fills. */
 public final class ArchiveProbe {
+  static final Duration PERIOD = Duration.ofMinutes(1);
+
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveProbe.class);
-  private static final Duration PERIOD = Duration.ofMinutes(1);
   private static final Duration RETRY = Duration.ofSeconds(5);
+  private static final String NAME = "probe";
   private static final int BYTES = 16;
 
   private final Host host;
@@ -53,6 +56,15 @@ public final class ArchiveProbe {
     }
   }
 
+  /** When a node last probed on a release up to 0.9.2, whose probe has another key, or 0. */
+  static long lastOfEarlierRelease(Archive archive, String node) {
+    return archive.writtenAt(Archive.ofNode(node, NAME), filledWith('.'), BYTES);
+  }
+
+  private static Source filledWith(char filler) {
+    return (_, into, at, length) -> Arrays.fill(into, at, at + length, (byte) filler);
+  }
+
   /** An archive may take a probe and still refuse a file, as a proxy with a size limit does. */
   private boolean isDown() {
     return host.nanoTime() - upUntil >= 0
@@ -63,11 +75,7 @@ public final class ArchiveProbe {
   private void run() {
     loop.offload(
         archive.threads(),
-        () ->
-            archive.put(
-                "probe",
-                (_, into, at, length) -> Arrays.fill(into, at, at + length, (byte) '.'),
-                BYTES),
+        () -> archive.put(NAME, filledWith(':'), BYTES),
         _ -> {
           if (hasFailed) {
             LOG.info("The archive works again");

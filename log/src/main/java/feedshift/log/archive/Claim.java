@@ -1,10 +1,7 @@
 package feedshift.log.archive;
 
-import feedshift.runtime.ByteReader;
-import feedshift.runtime.ByteWriter;
-import feedshift.runtime.Bytes;
-import feedshift.runtime.DamagedData;
-import feedshift.runtime.NewerFormat;
+import feedshift.runtime.archive.Notice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The object in the archive that says which data folder owns a node's objects. See
@@ -18,36 +15,19 @@ import feedshift.runtime.NewerFormat;
  *     milliseconds
  */
 record Claim(long holder, long stamp, long location, long identity, long founding) {
-  static final int BYTES = 2 * Integer.BYTES + 5 * Long.BYTES;
-  private static final int VERSION = 1;
-
-  /** Throws {@link DamagedData}. */
-  static Claim decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
-    if (in.getInt() != checksum(bytes)) {
-      throw new DamagedData("a claim fails its checksum");
-    }
-    NewerFormat.check("a claim in the archive", in.getInt(), VERSION);
-    return new Claim(in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+  /** The claim that a notice holds, if any. One that was copied to another archive is none. */
+  @Nullable Claim rivalIn(Notice notice) {
+    long[] held = notice.read(5);
+    return held != null && (held[2] == location || held[3] == identity)
+        ? new Claim(held[0], held[1], held[2], held[3], held[4])
+        : null;
   }
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter().putInt(0).putInt(VERSION).putLong(holder).putLong(stamp);
-    byte[] bytes = out.putLong(location).putLong(identity).putLong(founding).toArray();
-    Bytes.setInt(bytes, 0, checksum(bytes));
-    return bytes;
+  void putIn(Notice notice) {
+    notice.put(holder, stamp, location, identity, founding);
   }
 
   Claim at(long newStamp, long newFounding) {
     return new Claim(holder, newStamp, location, identity, newFounding);
-  }
-
-  /** A claim that was copied to another archive does not hold there. */
-  boolean isForSameArchiveAs(Claim other) {
-    return location == other.location || identity == other.identity;
-  }
-
-  private static int checksum(byte[] bytes) {
-    return Bytes.checksum(bytes, Integer.BYTES, BYTES - Integer.BYTES);
   }
 }

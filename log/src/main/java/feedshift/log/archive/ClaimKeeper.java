@@ -12,14 +12,14 @@ import feedshift.runtime.Method;
 import feedshift.runtime.SmallFile;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.Archive.Ownership;
-import feedshift.runtime.archive.Archived;
+import feedshift.runtime.archive.Notice;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,24 +31,35 @@ import org.slf4j.LoggerFactory;
  * <p>The owner keeps renewing a {@link Claim}, and saves each stamp on its disk first. A copy of
  * its folder is another holder, and a snapshot of its disk has too low a stamp. A node on an old or
  * empty disk looks the same, so it takes the claim over if two log nodes that it reaches are
- * owners. In a copy of the whole cluster, none is.
+ * owners. In a copy of the whole cluster, none is, unless it has another archive. So an owner
+ * abroad counts only if its side knows the last {@link Run} that the claim's holder heard of there.
  */
 public final class ClaimKeeper {
   /** Releases up to 0.9.1 refuse it. */
   public static final Method<Method.None, Standing> ASK =
       Method.of(237, "owns_archive", Method.None.class, Standing.class);
 
-  /** The founding is as in a {@link Claim}. */
-  public record Standing(boolean isOwner, long founding) {}
+  /** The founding is as in a {@link Claim}. Release 0.9.2 gives no runs. */
+  public record Standing(boolean isOwner, long founding, List<Run> runs) {}
 
-  /** The highest stamp that this data folder has used. */
-  public record Saved(long stamp) {}
+  /**
+   * The highest stamp that this data folder has used, and the runs that it knows, its own first.
+   */
+  public record Saved(long stamp, List<Run> runs) {}
+
+  private record Owner(boolean isAbroad, long founding, List<Run> runs) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ClaimKeeper.class);
   private static final String FOLDER = "archive-claim";
+  private static final Saved NEVER_CLAIMED = new Saved(0, List.of());
   private static final Duration RENEWAL = Duration.ofSeconds(10);
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final int WITNESSES = 2;
+
+  // The endings of a node's three objects among the claims.
+  private static final String CLAIM = "";
+  private static final String ABROAD = ".abroad";
+  private static final String REFUSED = ".refused";
 
   /** Nodes that start together need a moment to read their own claims. */
   private static final int SILENT_ROUNDS = 3;
@@ -58,7 +69,9 @@ public final class ClaimKeeper {
   private final Dc home;
   private final Archive archive;
   private final Loop loop;
-  private volatile long savedStamp;
+  private final EarlierOwner earlierOwner;
+  private volatile Saved saved;
+  private volatile long runId;
   private volatile long founding = Long.MAX_VALUE;
   private int refusedRounds;
 
@@ -68,7 +81,8 @@ public final class ClaimKeeper {
     this.archive = archive;
     home = layout.node(host.node()).dc();
     loop = host.newLoop("archive-claim");
-    savedStamp = readStamp();
+    earlierOwner = new EarlierOwner(host, layout, archive);
+    saved = readSaved();
   }
 
   /** Call it before anything else uses the archive. */
@@ -78,7 +92,8 @@ public final class ClaimKeeper {
     host.serve(
         ASK,
         (_, _) ->
-            CompletableFuture.completedFuture(new Standing(archive.isOwned(), keeper.founding)));
+            CompletableFuture.completedFuture(
+                new Standing(archive.isOwned(), keeper.founding, keeper.saved.runs())));
     keeper.loop.execute(keeper::round);
   }
 
@@ -97,23 +112,20 @@ public final class ClaimKeeper {
         CompletableFuture.supplyAsync(this::look, archive.threads())
             .thenComposeAsync(
                 found ->
-                    foundingsOfOwners()
-                        .thenApplyAsync(
-                            owners -> found.isProvenBy(owners) && renew(found, owners),
-                            archive.threads()),
+                    owners().thenApplyAsync(owners -> settle(found, owners), archive.threads()),
                 loop)
             .whenCompleteAsync(this::endRound, loop);
   }
 
-  private void endRound(@Nullable Boolean isOwner, @Nullable Throwable failure) {
+  private void endRound(@Nullable Ownership reached, @Nullable Throwable failure) {
     // Nodes that have claimed at the same time must soon agree on the earliest founding.
-    boolean isSettled = archive.isOwned() && Boolean.TRUE.equals(isOwner);
-    if (isOwner == null) {
+    boolean isSettled = archive.isOwned() && reached == Ownership.OWNED;
+    if (reached == null) {
       // The probe reports an archive that fails.
       LOG.debug("The archive's claim cannot be renewed", failure);
-    } else if (isOwner) {
+    } else if (reached != Ownership.FOREIGN) {
       refusedRounds = 0;
-      archive.setOwnership(Ownership.OWNED);
+      archive.setOwnership(reached);
     } else if (++refusedRounds <= SILENT_ROUNDS) {
       archive.setOwnership(Ownership.UNKNOWN);
     } else if (archive.ownership() != Ownership.FOREIGN) {
@@ -128,14 +140,26 @@ public final class ClaimKeeper {
    *
    * @param latestFounding an owner with a later one is no witness. It is of a copy, which has been
    *     given another archive for only some of its nodes
+   * @param heardAbroad runs that the other data center must know, if its owners are to be witnesses
    */
-  private record Found(Claim own, @Nullable Claim held, int neededWitnesses, long latestFounding) {
+  private record Found(
+      Claim own,
+      @Nullable Claim held,
+      int neededWitnesses,
+      long latestFounding,
+      List<Run> heardAbroad) {
     boolean isOwn() {
       return held != null && held.holder() == own.holder() && held.stamp() <= own.stamp();
     }
 
-    boolean isProvenBy(List<Long> owners) {
-      return owners.stream().filter(it -> it <= latestFounding).count() >= neededWitnesses;
+    boolean isProvenBy(List<Owner> owners) {
+      boolean isSameAbroad =
+          heardAbroad.stream()
+              .allMatch(run -> owners.stream().anyMatch(it -> run.isAmong(it.runs())));
+      return owners.stream()
+              .filter(it -> it.founding() <= latestFounding && (isSameAbroad || !it.isAbroad()))
+              .count()
+          >= neededWitnesses;
     }
   }
 
@@ -143,99 +167,144 @@ public final class ClaimKeeper {
     Claim own =
         new Claim(
             hash(layout.node(host.node()).host() + " " + file().disk().identity()),
-            savedStamp,
+            saved.stamp(),
             hash(archive.location()),
             hash(archive.identity()),
             founding);
-    Claim held = read(host.node(), own);
-    Found found = new Found(own, held, 0, 0);
+    Claim held = own.rivalIn(notice(host.node(), CLAIM));
+    Found found = new Found(own, held, 0, 0, List.of());
     if (found.isOwn() || (held == null && archive.isOwned())) {
       return found;
     }
     if (held != null) {
-      return new Found(own, held, WITNESSES, held.founding());
+      return new Found(own, held, WITNESSES, held.founding(), heardAbroadBy(host.node()));
     }
     // A node that is added to a copy must not erase the objects of former holders.
-    List<Long> ofPeers =
-        Arrays.stream(layout.nodes(home, Role.LOG))
-            .filter(node -> node != host.node())
-            .mapToObj(node -> read(node, own))
-            .filter(Objects::nonNull)
-            .limit(WITNESSES)
-            .map(Claim::founding)
-            .toList();
-    return new Found(own, null, ofPeers.size(), ofPeers.stream().reduce(0L, Math::max));
-  }
-
-  private @Nullable Claim read(int node, Claim own) {
-    try {
-      Claim held = Claim.decode(archive.readSmall(nameOf(node), Claim.BYTES));
-      return held.isForSameArchiveAs(own) ? held : null;
-    } catch (Archived wrongThread) {
-      throw wrongThread;
-    } catch (DamagedData missing) {
-      return null;
+    int claims = 0;
+    long latestFounding = 0;
+    List<Run> heardAbroad = new ArrayList<>();
+    for (int node : layout.nodes(home, Role.LOG)) {
+      Claim ofPeer =
+          node != host.node() && claims < WITNESSES ? own.rivalIn(notice(node, CLAIM)) : null;
+      if (ofPeer != null) {
+        claims++;
+        latestFounding = Math.max(latestFounding, ofPeer.founding());
+        heardAbroad.addAll(heardAbroadBy(node));
+      }
     }
+    return new Found(own, null, claims, latestFounding, heardAbroad);
   }
 
-  private CompletableFuture<List<Long>> foundingsOfOwners() {
-    List<Long> foundings = new ArrayList<>();
+  private List<Run> heardAbroadBy(int node) {
+    long[] run = notice(node, ABROAD).read(2);
+    return run == null ? List.of() : List.of(new Run(run[0], run[1]));
+  }
+
+  private CompletableFuture<List<Owner>> owners() {
+    List<Owner> owners = new ArrayList<>();
     CompletableFuture<?>[] answers =
         Arrays.stream(Dc.values())
             .flatMapToInt(dc -> Arrays.stream(layout.nodes(dc, Role.LOG)))
             .filter(node -> node != host.node())
-            .mapToObj(node -> ask(node, foundings))
+            .mapToObj(node -> ask(node, owners))
             .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(answers).thenApply(_ -> foundings);
+    return CompletableFuture.allOf(answers).thenApply(_ -> owners);
   }
 
-  private CompletableFuture<Boolean> ask(int node, List<Long> foundings) {
+  private CompletableFuture<Boolean> ask(int node, List<Owner> owners) {
     CompletableFuture<Boolean> isOwner = new CompletableFuture<>();
+    boolean isAbroad = layout.node(node).dc() != home;
     loop.call(
         node,
         ASK,
         Method.NONE,
         RETRY,
-        it -> isOwner.complete(it.isOwner() && foundings.add(it.founding())),
+        it ->
+            isOwner.complete(
+                it.isOwner() && owners.add(new Owner(isAbroad, it.founding(), it.runs()))),
         _ -> isOwner.complete(false));
     return isOwner;
   }
 
+  private Ownership settle(Found found, List<Owner> owners) {
+    if (!found.isProvenBy(owners)) {
+      return Ownership.FOREIGN;
+    }
+    if (found.held() == null && found.neededWitnesses() == 0 && !archive.isOwned()) {
+      Ownership verdict = judgeFirstClaim(found.own());
+      if (verdict != Ownership.OWNED) {
+        return verdict;
+      }
+    }
+    archive.readVisits(
+        Arrays.stream(layout.nodes(home, Role.LOG)).mapToObj(layout::nameOf).toList());
+    return renew(found, owners) ? Ownership.OWNED : Ownership.FOREIGN;
+  }
+
+  /** A refusal is kept among the claims, so it outlasts a restart, and ends as a claim does. */
+  private Ownership judgeFirstClaim(Claim own) {
+    Notice refusal = notice(host.node(), REFUSED);
+    if (saved.stamp() > 0) {
+      return own.rivalIn(refusal) == null ? Ownership.OWNED : Ownership.FOREIGN;
+    }
+    Ownership verdict = earlierOwner.judge();
+    if (verdict == Ownership.FOREIGN) {
+      own.putIn(refusal);
+      save(new Saved(1, List.of()));
+    }
+    return verdict;
+  }
+
   /** Returns whether the node is the owner now. A disk that fails costs no claim that it has. */
-  private boolean renew(Found found, List<Long> owners) {
-    long last = Math.max(savedStamp, found.held() == null ? 0 : found.held().stamp());
+  private boolean renew(Found found, List<Owner> owners) {
+    long last = Math.max(saved.stamp(), found.held() == null ? 0 : found.held().stamp());
     // After an operator has deleted the claim, the clock still puts this stamp above the old ones.
     long stamp = Math.max(last + 1, host.wallMillis());
+    if (runId == 0) {
+      runId = Bytes.mix(found.own().holder() + host.node(), stamp);
+    }
+    Stream<Run> known =
+        Stream.concat(saved.runs().stream(), owners.stream().flatMap(it -> it.runs().stream()));
     try {
-      file().replaceDurably(new Saved(stamp));
+      save(new Saved(stamp, new Run(runId, stamp).before(known)));
     } catch (UncheckedIOException e) {
       LOG.debug("The stamp of the archive's claim cannot be saved", e);
       return found.isOwn();
     }
-    savedStamp = stamp;
-    long known = found.held() == null ? Math.min(founding, stamp) : found.held().founding();
-    founding = owners.stream().reduce(known, Math::min);
-    archive.putSmall(nameOf(host.node()), found.own().at(stamp, founding).encode());
+    long earliest = found.held() == null ? Math.min(founding, stamp) : found.held().founding();
+    founding = owners.stream().map(Owner::founding).reduce(earliest, Math::min);
+    found.own().at(stamp, founding).putIn(notice(host.node(), CLAIM));
+    owners.stream()
+        .filter(Owner::isAbroad)
+        .flatMap(it -> it.runs().stream())
+        .findFirst()
+        .ifPresent(run -> notice(host.node(), ABROAD).put(run.id(), run.stamp()));
     return true;
   }
 
-  private long readStamp() {
+  private void save(Saved next) {
+    file().replaceDurably(next);
+    saved = next;
+  }
+
+  private Saved readSaved() {
     try {
-      Saved saved = host.disk().list().contains(FOLDER) ? file().read() : null;
-      return saved == null ? 0 : saved.stamp();
+      Saved found = host.disk().list().contains(FOLDER) ? file().read() : null;
+      return found == null ? NEVER_CLAIMED : found;
     } catch (DamagedData e) {
       LOG.warn("This node needs its peers to claim its archive: {}", e.getMessage());
-      return 0;
+      return NEVER_CLAIMED;
     }
   }
 
   /** It has a folder of its own, since the roots of all file systems may have one identity. */
   private SmallFile<Saved> file() {
-    return new SmallFile<>(host.disk().folder(FOLDER), "stamp", 1, Codec.of(Saved.class));
+    return new SmallFile<>(
+        host.disk().folder(FOLDER), "stamp", 1, Codec.of(Saved.class).paddedWithZeros(1));
   }
 
-  private String nameOf(int node) {
-    return claimsOf(home) + layout.nameOf(node);
+  private Notice notice(int node, String suffix) {
+    return new Notice(archive, claimsOf(home) + layout.nameOf(node) + suffix);
   }
 
   private static long hash(String text) {

@@ -177,6 +177,10 @@ public final class Eraser {
     List<String> parts = new ArrayList<>(ArchiveScope.of(partition).parts());
     // The passes of releases up to 0.9.1 left some of those, and did not say so.
     parts.add("texts/all-short");
+    Archive archive = partition.archive();
+    if (archive != null) {
+      archive.visits().forEach(mark -> parts.add("visit/" + mark));
+    }
     return parts;
   }
 
@@ -261,6 +265,10 @@ public final class Eraser {
     Archive archive = partition.archive();
     if (archive != null && archive.ownership() == Ownership.FOREIGN) {
       throw new Refused(Refused.Reason.NOT_READY, ClaimKeeper.refusal(archive, partition.home()));
+    }
+    if (ownership() == Ownership.AWAITED) {
+      // The wait ends by itself, so a purge is told of no obstacle.
+      throw new Refused(Refused.Reason.NOT_READY, "");
     }
     if (ownership() == Ownership.UNKNOWN) {
       throw new Refused(Refused.Reason.NOT_READY, "it has yet to reach and claim its archive");

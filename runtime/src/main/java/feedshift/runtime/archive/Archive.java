@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -39,6 +41,7 @@ public final class Archive {
   private static final int MOST_UPLOADS = 4;
 
   private static final int MOST_EDITS = 2;
+  private static final String VISIT = "visit";
   private static final String PARENT = "../";
   private static final Pattern KEY = Pattern.compile("(.+)\\.([0-9a-f]{16})");
 
@@ -48,6 +51,8 @@ public final class Archive {
   /** Whether this node may overwrite objects. A copy of its cluster has the same keys. */
   public enum Ownership {
     UNKNOWN,
+    /** It will be the owner in a minute or so, unless another cluster shows up. */
+    AWAITED,
     OWNED,
     FOREIGN
   }
@@ -67,6 +72,8 @@ public final class Archive {
   private final AtomicLong damageCount = new AtomicLong();
   private final Map<String, Long> failedUploads = new ConcurrentHashMap<>();
   private volatile Ownership ownership = Ownership.OWNED;
+  private volatile List<Long> visits = List.of();
+  private long lastVisit;
 
   /** The prefix starts every key of this node, and its last part is the node's name. */
   public Archive(Host host, ObjectStore store, String prefix) {
@@ -183,8 +190,43 @@ public final class Archive {
   }
 
   /**
-   * The same under a hash of the caller's, which no content may share that cannot stand for it.
-   * That can overwrite other bytes, so only the owner may do it.
+   * The same for a node that is not the owner. The file may hold texts that the owner has erased,
+   * so the node leaves a new mark of its visit. It does that before the upload in case it crashes,
+   * and again afterwards in case the owner has searched meanwhile.
+   */
+  public Copy putAsVisitor(String name, Source content, long size) {
+    markVisit();
+    try {
+      return put(name, content, size);
+    } finally {
+      markVisit();
+    }
+  }
+
+  /** Two uploads of one key at once would spoil each other. */
+  private synchronized void markVisit() {
+    lastVisit = Bytes.mix(Bytes.mix(lastVisit, host.node()), host.wallMillis());
+    new Notice(this, VISIT).put(lastVisit);
+  }
+
+  /** Looks for the marks that {@link #putAsVisitor} has left among the objects of some nodes. */
+  public void readVisits(List<String> nodes) {
+    visits =
+        nodes.stream()
+            .map(node -> new Notice(this, ofNode(node, VISIT)).read(1))
+            .filter(Objects::nonNull)
+            .map(mark -> mark[0])
+            .toList();
+  }
+
+  /** What {@link #readVisits} found last. */
+  public List<Long> visits() {
+    return visits;
+  }
+
+  /**
+   * Uploads a file under a hash of the caller's, which no content may share that cannot stand for
+   * it. That can overwrite other bytes, so only the owner may do it.
    */
   public void put(Copy copy, Source content) {
     requireOwnThread(copy.name());
@@ -232,11 +274,24 @@ public final class Archive {
 
   /** Whether the store lists a copy with its size. It reads none of its bytes. */
   public boolean has(Copy copy) {
+    return listed(copy).filter(it -> it.size() == copy.size()).isPresent();
+  }
+
+  /** When {@link #put} last stored this content under a name, or 0 if the store does not say. */
+  public long writtenAt(String name, Source content, long size) {
+    return listed(new Copy(name, size, hashOf(content, size)))
+        .map(ObjectStore.Listed::writtenAt)
+        .orElse(0L);
+  }
+
+  private Optional<ObjectStore.Listed> listed(Copy copy) {
     requireOwnThread(copy.name());
     String key = keyOf(copy);
     return store
         .list(key.substring(0, key.lastIndexOf('/')), key.substring(0, key.length() - 1))
-        .contains(new ObjectStore.Listed(key, copy.size()));
+        .stream()
+        .filter(it -> it.key().equals(key))
+        .findFirst();
   }
 
   /** See {@link ObjectStore#dropUnfinished}. */

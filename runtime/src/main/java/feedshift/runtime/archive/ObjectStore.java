@@ -32,8 +32,12 @@ public interface ObjectStore {
   /** Fills the array's range. Throws {@link DamagedData} if the object is missing or too short. */
   void read(String key, long position, byte[] into, int offset, int length);
 
-  /** An object that a listing has found. */
-  record Listed(String key, long size) {}
+  /**
+   * An object that a listing has found.
+   *
+   * @param writtenAt by when it was last put in this store, in Unix milliseconds, or 0 if unknown
+   */
+  record Listed(String key, long size, long writtenAt) {}
 
   /** The first few objects in a folder whose keys sort after a key, in order, if there are any. */
   List<Listed> list(String folder, String after);

@@ -9,6 +9,7 @@ import feedshift.control.flow.ListMemory;
 import feedshift.control.ledger.Decision;
 import feedshift.control.ledger.Ledger;
 import feedshift.control.ledger.PeerApi;
+import feedshift.control.recovery.RefillSteps;
 import feedshift.control.verify.BucketInspector;
 import feedshift.core.api.CommandOrder;
 import feedshift.core.api.ControlApi;
@@ -18,6 +19,7 @@ import feedshift.core.api.ControlApi.Status;
 import feedshift.core.api.ControlApi.StoreOrders;
 import feedshift.core.api.ControlApi.StoreReport;
 import feedshift.core.api.Cut;
+import feedshift.core.api.CutNotesApi;
 import feedshift.core.api.DcState;
 import feedshift.core.api.FlowApi;
 import feedshift.core.api.LogApi;
@@ -53,6 +55,9 @@ final class Leader {
   private static final int MOST_WAITING = 64;
   private static final int MOST_CUTS_RESENT = 256;
 
+  /** They must span at least one of the steps at which the log notes them. */
+  private static final int MOST_UNSHARED_CUTS = 512;
+
   /** A caller that waits for a record to be committed. */
   private record Waiter(
       @Nullable Command command, CompletableFuture<?> answer, Runnable committed) {}
@@ -81,6 +86,9 @@ final class Leader {
   private final Set<String> warnings = new HashSet<>();
   private long warnedAt;
 
+  /** The home events in the newest cut when the two sides were last in touch. */
+  private long sharedEvents;
+
   Leader(
       Host host,
       Layout layout,
@@ -104,10 +112,18 @@ final class Leader {
             .filter(node -> node != host.node())
             .toArray();
     publisher = new VisiblePublisher(loop, register, peers);
-    remoteCuts = new RemoteCuts(host, loop, layout, controller.planner(), eraKeeper);
+    remoteCuts =
+        new RemoteCuts(
+            host,
+            loop,
+            layout,
+            controller.planner(),
+            eraKeeper,
+            new RefillSteps(loop, layout, dc.other(), ledger::origin));
     remoteReplicas = ControlRole.replicas(layout, dc.other());
     flow = controller.flow();
     outdatedStores = new OutdatedStores(loop, layout, dc, now());
+    sharedEvents = ledger.history().newestEvents();
   }
 
   void begin() {
@@ -144,6 +160,7 @@ final class Leader {
   }
 
   void tick() {
+    sharedEvents = flow.isInTouch() ? ledger.history().newestEvents() : sharedEvents;
     raiseVisible();
     followers.answerDue(now());
   }
@@ -165,6 +182,14 @@ final class Leader {
   LogOrders logReport(ControlApi.LogReport report) {
     controller.planner().report(report);
     return new LogOrders(LogApi.Place.of(held().positions(), report.partition()));
+  }
+
+  CutNotesApi.Notes unsharedCuts(CutNotesApi.UnsharedQuery query) {
+    long after = Math.max(query.afterEvents(), sharedEvents);
+    return new CutNotesApi.Notes(
+        ledger.history().after(after, flow.isParted() ? MOST_UNSHARED_CUTS : 0).stream()
+            .map(cut -> CutNotesApi.Note.of(cut.positions()))
+            .toList());
   }
 
   long mirrorStillMillis() {

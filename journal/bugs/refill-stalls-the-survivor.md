@@ -1,6 +1,6 @@
 # A refill stalls the survivor
 
-This bug is open.
+This bug is partly fixed.
 
 ## Found by
 
@@ -16,7 +16,23 @@ The carried events [enter in one cut](refill-reorders-actors-abroad.md), and the
 
 ## Fix
 
-One was built and measured, and left out. These were considered first:
+While the sides are parted, each log replica asks control for its cuts, and keeps some in a file with its stream's checksums (`CutNotes`). Older notes are thinned, alike in all partitions.
+When the survivor's control meets a refill's large cut, it asks the refilled log nodes for the notes that today's log proves by checksum (`RefillSteps`). Those that every partition proves become steps, which flow control admits as in any catch-up.
+Such a catch-up [now goes on serving](../catching-up.md#a-longer-catch-up-goes-on-serving), with `Feedshift-Behind`. No record of control and no event changes, so a missing note only makes a step larger.
+
+Each log replica makes one more call to control a second. In a partition it also replaces a small file up to four times a second.
+
+In one run of the script, with 853,050 posts and two cores for each side, the catch-up took 32 s. No write was refused, and no read for lack of freshness.
+
+## What is left
+
+- Two reads of that run timed out after 2 s, 19 s apart, so the script still fails. Their cause was not traced.
+- A carried event that the survivor had saved too loses its offset. No later note of its partition is then proven, and the rest enters in one cut. The attempt below kept such events as twins.
+- So do events that no note covers: those of a partition under an earlier release, or saved after control was lost.
+
+## Earlier attempts
+
+These were considered first:
 
 - Smaller cuts need the order in which the lost side showed its partitions' events. Only its control had that, and it may be lost. Any other order is a wrong answer.
 - Leaving the write gate open during that cut would save the writes and not the reads, and would lengthen the reads' wait.
@@ -43,5 +59,7 @@ The script does not count that 503, so it passed, but readers were worse off. A 
 Applying it in hidden parts would not do either: each later cut of the survivor would hold some of those parts, and so could not be shown.
 
 ## Test
+
+`RefillStepsTest` fails without the fix. Its case for events that both sides saved is expected to fail.
 
 `faults/refill_stalls_the_survivor.py` fails. It had begun to pass once [a surge in a partition was slowed](heavy-live-writes-in-a-partition-fail-reads-abroad.md), since the west then took only 116,000 posts. It now writes for 60 s and not 40, to 200 followers and not 50.

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class RefillStepsTest {
   private static final int BATCH = 100;
   private static final int EACH = 3000;
-  private static final int MOST_IN_A_CUT = 1500;
+  private static final int MOST_IN_FIRST_CUT = 1500;
 
   private final SimWorld world = new SimWorld(1);
   private final Cluster cluster = new Cluster(world, Shape.plain(16 << 20), new Diary(world));
@@ -36,7 +36,7 @@ class RefillStepsTest {
     part();
     saveInTurns(0);
 
-    assertThat(refillAndFindLargestCut()).isLessThan(MOST_IN_A_CUT);
+    assertThat(refillAndCountFirstCut()).isLessThan(MOST_IN_FIRST_CUT);
   }
 
   @Test
@@ -49,7 +49,7 @@ class RefillStepsTest {
       world.disk(logs[1]).failReads("log-" + partition + "/cuts", 0, Integer.MAX_VALUE);
     }
 
-    assertThat(refillAndFindLargestCut()).isLessThan(MOST_IN_A_CUT);
+    assertThat(refillAndCountFirstCut()).isLessThan(MOST_IN_FIRST_CUT);
   }
 
   /** An open bug: the repeats lose their offsets, so the notes after them prove nothing. */
@@ -62,8 +62,8 @@ class RefillStepsTest {
     app.save(WEST, checkins(second, 0));
     saveInTurns(BATCH);
 
-    long largest = refillAndFindLargestCut();
-    assumeTrue(largest < MOST_IN_A_CUT, "expected to fail: one cut has " + largest + " events");
+    long events = refillAndCountFirstCut();
+    assumeTrue(events < MOST_IN_FIRST_CUT, "expected to fail: one cut has " + events + " events");
   }
 
   private void part() {
@@ -86,7 +86,8 @@ class RefillStepsTest {
     return App.each(from, BATCH, id -> app.checkin(user, id, 1));
   }
 
-  private long refillAndFindLargestCut() {
+  /** Later cuts grow with the stores' speed, which has no limit here. */
+  private long refillAndCountFirstCut() {
     app.watch(
         EAST,
         "/v1/counters?users=" + first + "," + second,
@@ -106,11 +107,11 @@ class RefillStepsTest {
       cuts.addAll(cutsAfter(cuts.getLast().number()));
     }
     assertThat(app.counter(EAST, "/v1/users/" + second, "checkins")).isEqualTo(EACH);
-    long largest = 0;
-    for (int i = 1; i < cuts.size(); i++) {
-      largest = Math.max(largest, events(cuts.get(i)) - events(cuts.get(i - 1)));
-    }
-    return largest;
+    return cuts.stream()
+        .mapToLong(cut -> events(cut) - events(cuts.getFirst()))
+        .filter(events -> events > 0)
+        .findFirst()
+        .orElseThrow();
   }
 
   private List<Cut> cutsAfter(long known) {

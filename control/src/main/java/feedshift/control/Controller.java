@@ -12,6 +12,7 @@ import feedshift.control.ledger.Probation;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.StoreLedger;
 import feedshift.control.move.Brake;
+import feedshift.control.move.GatewayFiles;
 import feedshift.control.move.Opening;
 import feedshift.control.move.RowStoreWatch;
 import feedshift.control.move.SourceCopy;
@@ -54,6 +55,7 @@ final class Controller {
   private final Verifier.Inspector inspector;
   private final RowStoreWatch watch = new RowStoreWatch();
   private final TimeLeft timeLeft = new TimeLeft();
+  private final GatewayFiles gatewayFiles = new GatewayFiles();
   private final Brake brake;
   private final FlowControl flow;
   private final ViewKeeper views;
@@ -134,6 +136,7 @@ final class Controller {
   void heard(ControlApi.GatewayReport report) {
     flow.background().add(report);
 
+    gatewayFiles.heard(report.file(), target.fleet.now());
     watch.add(report);
     target.trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
@@ -245,6 +248,7 @@ final class Controller {
     if (source != null) {
       source.copy().report();
       source.keeper().setPaused(ofSource, SourceCopy.isPaused(Arrays.asList(next)), version);
+      target.setUnawareGateways(gatewayFiles.lacking(target.ledger.rowStore(), layout, now));
       target.obstacle = drainOf(serving().equals(target) ? source.keeper().ledger : target.ledger);
     }
     // A node that has not reported yet would pass every check for room.

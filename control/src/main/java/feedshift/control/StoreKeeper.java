@@ -103,6 +103,10 @@ final class StoreKeeper {
     fleet.follow(ledger);
   }
 
+  void setUnawareGateways(String names) {
+    move.setUnawareGateways(names);
+  }
+
   long cutToShow() {
     return target.pick();
   }

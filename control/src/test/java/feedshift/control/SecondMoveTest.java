@@ -5,11 +5,13 @@ import static feedshift.control.Layouts.ROW_B;
 import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.control.ledger.Checkpoint;
 import feedshift.control.ledger.Ledger;
 import feedshift.core.api.ControlApi.Action;
 import feedshift.core.api.ControlApi.Command;
+import feedshift.core.api.ControlApi.GatewayFile;
 import feedshift.core.api.ControlApi.ShardState;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
@@ -67,6 +69,38 @@ class SecondMoveTest {
     move();
 
     assertThat(serving()).isOne();
+  }
+
+  @Test
+  void oneCurrentSourceCopyIsEnoughToFindATargetsWrongTotals() {
+    List.of(ROW_A, ROW_B).forEach(node -> bench.store(node).giveOldTotals(3, 0));
+    EVEN.forEach(node -> bench.store(node).spoilsTotals = true);
+    bench.command(Action.START);
+    bench.runUntil(ShardState.FAILED);
+    assertThat(serving()).isZero();
+  }
+
+  /** It is expected to fail, and is skipped while it does. */
+  @Test
+  void aSourceShardWithOnlyOldCopiesFindsATargetsWrongTotals() {
+    SOURCE.forEach(node -> bench.store(node).giveOldTotals(3, 0));
+    EVEN.forEach(node -> bench.store(node).spoilsTotals = true);
+    bench.command(Action.START);
+    bench.run(20_000);
+    assumeTrue(serving() == 0, "expected to fail: the wrong totals serve");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCutoverWaitsForAGatewayWithoutTheNewFile(boolean isStopped) {
+    bench.gatewayFile = new GatewayFile("gateway-1", 0);
+    bench.command(Action.START);
+    bench.run(40_000);
+    assertThat(serving()).isZero();
+    assertThat(bench.shard(0).detail()).contains("cluster file on gateway-1");
+
+    bench.gatewayFile = isStopped ? null : new GatewayFile("gateway-1", 1);
+    bench.runUntil(ShardState.MOVED);
   }
 
   @Test

@@ -201,6 +201,11 @@ public record Shard(
     return storeOf(epoch) == ROWS;
   }
 
+  /** Whether the list store serves and is to go on, so that any row copies are only witnesses. */
+  public boolean hasGoneBack() {
+    return wish.goal() == Goal.LIST && !isOnRowStore();
+  }
+
   /** The row copies that must answer no reads until a verification has passed them. */
   public long barred() {
     return rowsAreRead() ? held & ROWS & ~check.verified() : 0;
@@ -238,8 +243,8 @@ public record Shard(
     return switch (phase) {
       case IDLE -> ShardState.IDLE;
       case CLEARING, CHECKING, BACKFILLING -> ShardState.BACKFILLING;
-      case VERIFYING -> ShardState.VERIFYING;
-      case READY -> ShardState.READY;
+      case VERIFYING -> hasGoneBack() ? ShardState.IDLE : ShardState.VERIFYING;
+      case READY -> hasGoneBack() ? ShardState.IDLE : ShardState.READY;
       case MOVED -> visibleCut >= epochCut ? ShardState.MOVED : ShardState.READY;
       case FINISHED -> ShardState.FINISHED;
       case ROLLING_BACK, RETREATING -> ShardState.ROLLING_BACK;

@@ -9,14 +9,18 @@ import java.util.Map;
 /**
  * Says whether a rollback must compare a list copy before it hands over the reads. It must if the
  * copy is unproven and a row copy can witness, or if it has differed. A rollback is also the way
- * out of a sick row store, so it does not wait long for a witness.
+ * out of a sick row store, so it does not wait long for a witness. If it goes without one, the row
+ * copies are kept for a comparison when they return.
  */
 public final class Handover {
   private static final long WITNESS_PATIENCE_MILLIS = 10_000;
 
+  /** Copies on nodes that never return would hold up a new view for ever. */
+  private static final long KEPT_MILLIS = 3_600_000;
+
   private final Fleet fleet;
 
-  /** By shard, since when no verified row copy has been live. */
+  /** By shard, since when no verified row copy has been live and able to digest. */
   private final Map<Integer, Long> trailingSince = new HashMap<>();
 
   /** The shards for which the operator has chosen the list copy, although it differs. */
@@ -28,7 +32,8 @@ public final class Handover {
 
   /** Call in every round, for every shard, before the other methods. */
   public void watch(int number, Shard shard) {
-    if (shard.isOnRowStore() && (verifiedRows(shard) & fleet.live(number)) == 0) {
+    long live = verifiedRows(shard) & fleet.live(number) & ~fleet.hungDigests(number);
+    if (live == 0 && (shard.isOnRowStore() || verifiedRows(shard) != 0)) {
       trailingSince.putIfAbsent(number, fleet.now());
     } else {
       trailingSince.remove(number);
@@ -53,10 +58,27 @@ public final class Handover {
   }
 
   public boolean hasWitness(int number, Shard shard) {
-    long now = fleet.now();
     long unfit = fleet.stuck(number) | fleet.hungDigests(number);
     return (verifiedRows(shard) & fleet.built(number) & ~unfit) != 0
-        && now - trailingSince.getOrDefault(number, now) < WITNESS_PATIENCE_MILLIS;
+        && trailingMillis(number) < WITNESS_PATIENCE_MILLIS;
+  }
+
+  /**
+   * Whether the row copies of a shard that has gone back are all that could show its list copy
+   * wrong. The copies of a second move's source have been compared with each other. A rebalance may
+   * be taking dead nodes away, so it does not wait for theirs.
+   */
+  public boolean keepsWitnesses(int number, Shard shard) {
+    return !fleet.isSecondMove()
+        && !shard.hasMatchedList()
+        && verifiedRows(shard) != 0
+        && shard.check().fault().isEmpty()
+        && shard.seats().isSettled()
+        && trailingMillis(number) < KEPT_MILLIS;
+  }
+
+  private long trailingMillis(int number) {
+    return fleet.now() - trailingSince.getOrDefault(number, fleet.now());
   }
 
   private static long verifiedRows(Shard shard) {

@@ -6,6 +6,7 @@ import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.feed.RestaurantTag;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,9 +110,11 @@ final class StoreSums {
     return (awaited(fleet, shard, copies) & fleet.built(shard) & ~fleet.hungDigests(shard)) != 0;
   }
 
+  /** Current ones come first, since a sum with any other says nothing of the revised tables. */
   private List<CopyReport> reports(Fleet fleet, int shard, long copies) {
     return Shard.each(copies & fleet.digested(shard, cut))
         .mapToObj(copy -> Objects.requireNonNull(fleet.report(shard, copy)))
+        .sorted(Comparator.comparing(report -> !Revisions.isCurrent(report)))
         .toList();
   }
 

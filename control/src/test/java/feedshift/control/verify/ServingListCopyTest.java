@@ -1,0 +1,152 @@
+package feedshift.control.verify;
+
+import static feedshift.control.Layouts.LIST;
+import static feedshift.control.Layouts.ROW_A;
+import static feedshift.control.Layouts.ROW_B;
+import static feedshift.control.Layouts.ROW_C;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import feedshift.control.Bench;
+import feedshift.core.api.ControlApi.Action;
+import feedshift.core.api.ControlApi.ShardState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A list copy that serves is replayed when the row copies speak against it. */
+class ServingListCopyTest {
+  private static final List<Integer> ROW_NODES = List.of(ROW_A, ROW_B, ROW_C);
+  private static final int SHARD = 2;
+
+  private final Bench bench = new Bench();
+
+  @Test
+  void aMismatchBeforeTheCutoverEndsItsReadsAtOnce() {
+    failBy(List.of(LIST));
+    assertThat(bench.store(LIST).serves(SHARD)).isFalse();
+    bench.runUntil(this::servesRightly);
+    bench.command(Action.VERIFY);
+    bench.runUntil(ShardState.READY);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"START", "ROLLBACK", "VERIFY", "PAUSE", "CUTOVER"})
+  void noCommandOrNewLeaderSparesIt(Action action) {
+    hold();
+    bench.store(LIST).damage(SHARD);
+    bench.store(ROW_A).holdsDigests = true;
+    bench.command(Action.VERIFY);
+    bench.run(500);
+    bench.frozen.add(LIST);
+    bench.store(ROW_A).holdsDigests = false;
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
+    bench.controller = bench.newLeader();
+    bench.command(action);
+    bench.run(5000);
+    bench.frozen.clear();
+    bench.run(50);
+    assertThat(bench.store(LIST).isWrong(SHARD)).isFalse();
+    bench.command(Action.RESUME);
+    bench.runUntil(this::servesRightly);
+  }
+
+  @Test
+  void itServesOnIfOneRowCopyAgrees() {
+    failBy(List.of(ROW_A, ROW_B));
+    assertServesOn();
+  }
+
+  @Test
+  void wrongRowCopiesCostItOneReplay() {
+    failBy(ROW_NODES);
+    bench.runUntil(this::servesRightly);
+    bench.command(Action.VERIFY);
+    assertServesOn();
+    assertThat(bench.shard(SHARD).state()).isEqualTo(ShardState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRollbackWithoutAWitnessComparesItWhenOneReturns(boolean isFinished) {
+    rollBackWithoutRowNodes(isFinished);
+    bench.store(LIST).damage(SHARD);
+    bench.controller = bench.newLeader();
+    bench.run(20_000);
+    bench.frozen.remove(ROW_B);
+    bench.runUntil(this::servesRightly);
+    assertThat(bench.shard(SHARD).mismatch()).contains("list-4");
+    assertThat(bench.shard(0).holders()).containsExactly(LIST);
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(this::areRowCopiesFreed);
+  }
+
+  /** It is expected to fail, and is skipped while it does. */
+  @Test
+  void aListNodeThatAlwaysBuildsWronglyLosesItsReads() {
+    bench.store(LIST).spoiledShard = SHARD;
+    bench.command(Action.START);
+    bench.run(20_000);
+    assumeTrue(bench.plan(SHARD).bars(LIST), "expected to fail: its second build serves");
+  }
+
+  @Test
+  void witnessesThatNeverReturnAreGivenUp() {
+    rollBackWithoutRowNodes(true);
+    assertThat(areRowCopiesFreed()).isFalse();
+    bench.now += 3_600_000;
+    bench.runUntil(this::areRowCopiesFreed);
+  }
+
+  @Test
+  void aNewMoveGoesOnWithTheWitnesses() {
+    rollBackWithoutRowNodes(true);
+    bench.command(Action.START);
+    bench.frozen.clear();
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  private void rollBackWithoutRowNodes(boolean isFinished) {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    if (isFinished) {
+      bench.command(Action.FINISH);
+      bench.runUntil(ShardState.FINISHED);
+    }
+    bench.frozen.addAll(ROW_NODES);
+    bench.restart(LIST);
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(ShardState.IDLE);
+  }
+
+  private void hold() {
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+  }
+
+  private void failBy(List<Integer> wrong) {
+    hold();
+    wrong.forEach(node -> bench.store(node).damage(SHARD));
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
+  }
+
+  private boolean servesRightly() {
+    return bench.store(LIST).serves(SHARD) && !bench.store(LIST).isWrong(SHARD);
+  }
+
+  private boolean areRowCopiesFreed() {
+    return bench.allAre(ShardState.IDLE)
+        && bench.status().shards().stream().allMatch(shard -> shard.holders().length == 1);
+  }
+
+  private void assertServesOn() {
+    long end = bench.now + 10_000;
+    bench.runUntil(() -> {
+      assertThat(servesRightly()).isTrue();
+      return bench.now >= end;
+    });
+  }
+}

@@ -22,6 +22,22 @@ A new version of the files was the first idea. Each row node would then replay i
 The cost is that real damage to those three tables of an old copy is no mismatch: the copy serves until its turn to be replayed. An old list copy keeps its totals until its node restarts.
 A wrong total from 0.9.0 stays until a verification meets a newer copy, or a reshard leaves the store. Control of an earlier release still takes the difference for a mismatch, and settles it by a replay.
 
+## Since 0.9.3
+
+A reading by a model found two more gaps, and tests confirmed them.
+
+- The sums of a second move took any of a shard's agreeing digests. One old copy could so hide three tables although a current one stood beside it. They now take a current digest if one has come.
+- Old copies were replayed in the order of their seats, so a damaged one could serve through two replays of sound ones. The copy whose digest has the least support now goes first, as soon as its siblings are live.
+
+Three things are left.
+
+- An old copy that differs is not barred. A bar covers the whole copy, so three copies with one wrong total would stop all of the shard's reads, which is the bug above.
+- A source shard that has only old copies is no witness for the three tables. The target's copies are then compared only with each other there. Waiting for the source's replay would keep a cluster on the store that it needs to leave.
+- A wrong total still waits for a verification that meets a newer copy. Only a replay can find it, so every cluster with `graph` would have to replay all of its shards unasked after an upgrade. That was weighed and not built, since only a restaurant id that was computed for the purpose makes such a total.
+
 ## Test
+
+`SecondMoveTest.oneCurrentSourceCopyIsEnoughToFindATargetsWrongTotals` and `ArbiterTest.theOldCopyWhoseTotalsDifferIsTheFirstToGo` cover the two gaps.
+`SecondMoveTest.aSourceShardWithOnlyOldCopiesFindsATargetsWrongTotals` and `ArbiterTest.oldTotalsAreMendedWithoutAVerification` are expected to fail.
 
 `ArbiterTest.copiesWithAnEarlierReleasesTotalsServeOnWhileEachIsReplayed` and `oldTotalsExcuseNoOtherDifference`, `SecondMoveTest.aSourceWithAnEarlierReleasesTotalsCanBeLeft`, `StepChecksumsTest`, `faults/one_post_from_before_the_upgrade_fails_every_reshard.py` and `faults/wrong_total_from_before_the_upgrade_bars_all_row_copies.py`.

@@ -22,7 +22,7 @@ Only a `rollback` that is asked for while the shard is `blocked` lets a list cop
 
 A rollback after `finish`, or after a restart of the list node, takes one verification longer. List nodes of 0.5.0 still report every copy as verified.
 
-A list copy that is rebuilt while it is the serving store answers at once, and a mismatch before the cutover leaves it serving. Barring it would let any fault of the unproven row store stop reads in the middle of a move.
+A list copy that is rebuilt while it is the serving store answers at once. Since 0.9.3, [a mismatch has it replayed](wrong-list-copy-serves-on.md).
 Its replay is [checked against the log](rows-take-over-without-a-witness.md).
 
 ## Test

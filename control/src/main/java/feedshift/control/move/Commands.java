@@ -46,7 +46,8 @@ public final class Commands {
     Shard wished = shard.with(wish.stop() == Stop.MISMATCH ? wish.with(Stop.NONE) : wish);
     return switch (shard.phase()) {
       case IDLE -> wished.in(Phase.CHECKING);
-      case FAILED -> wished.in(Phase.CLEARING).heldBy(shard.holders() & Shard.LIST).with(Check.NONE);
+      case FAILED ->
+          wished.in(Phase.CLEARING).heldBy(shard.holders() & Shard.LIST).with(Check.NONE);
       default -> wished;
     };
   }

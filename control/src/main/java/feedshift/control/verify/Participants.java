@@ -81,7 +81,9 @@ final class Participants {
   /** The fewest row copies that a verification needs. */
   int leastRows(int number, Shard shard) {
     boolean isListInDoubt =
-        shard.phase() == Phase.ROLLING_BACK || shard.hasGoneBack() || (shard.isOnRowStore() && shard.isListDisputed());
+        shard.phase() == Phase.ROLLING_BACK
+            || shard.hasGoneBack()
+            || (shard.isOnRowStore() && shard.isListDisputed());
     return isListInDoubt && hasListCopy(number) ? 1 : Verifier.LEAST_ROW_COPIES;
   }
 

@@ -189,7 +189,9 @@ public final class StatusBoard {
   }
 
   private void fetch(Consumer<@Nullable Refused> onDone) {
-    ControlApi.GatewayReport report = metrics.takeReport(new ControlApi.GatewayFile(layout.nameOf(host.node()), layout.newestRowStore()));
+    ControlApi.GatewayReport report =
+        metrics.takeReport(
+            new ControlApi.GatewayFile(layout.nameOf(host.node()), layout.newestRowStore()));
     askForStatus(
         ControlApi.STATUS,
         report,

@@ -1,0 +1,42 @@
+# A wrong list copy served on, although row copies had shown it wrong or could have
+
+## Found by
+
+A model, when it held [the stated limits](../limits-of-0.9.2.md) K11 and K12 against the contract.
+
+## How it showed
+
+- Before a cutover, a verification named the list copy as the odd one. It answered wrongly until an operator restarted its node.
+- A rollback beside dead row nodes gave the reads to an uncompared list copy. The row nodes freed their copies when they returned, so nothing could find the fault any more.
+
+## Cause
+
+Control replayed a list copy only after a cutover, and a rollback freed the row copies whether or not they had been witnesses.
+
+## Fix
+
+Before a cutover, a list copy that no row copy agrees with is freed in the record of the verdict, and then replayed. No command and no new leader can spare it. That happens once for each mismatch.
+
+A rollback that went without a comparison keeps the verified row copies. The shard shows as `idle`, and is compared when one of them is back. A mismatch then puts it on hold, so that the earlier rollback does not erase the finding.
+The copies are given up at a rebalance, or after an hour in which none was live. No record has a new field. A leader of 0.9.2 frees the witnesses, and if it takes over just as a list copy is freed, a `start` or `rollback` brings that copy back.
+
+It costs availability. Row copies that are all wrong now stop their shard's reads for one replay of the list copy. Dead witnesses hold up a new view for up to an hour.
+
+| weighed | why not |
+| --- | --- |
+| The rollback waits for a witness, unless it is forced | The contract says that a rollback works from every state. With dead row nodes it is what ends the outage |
+| Replay the row copies first | A copy that is known to be in doubt would answer for the whole of that replay |
+| Bar the fresh list copy until it agrees | Then any bug in the row store's code, or in its digests, stops a shard's reads in the middle of a move until an operator comes. Users' input has set off [such bugs](digests-depend-on-the-sharding.md) |
+
+## What is left
+
+- A list node that builds wrongly every time serves its second build. The mismatch stays in the status. Nothing tells that fault from one in the row store's code.
+- After a rollback without a witness, the list copy serves uncompared until one returns. It is as well proven as any list copy after a restart, since its replay is checked against the log's checksums.
+- The source of a second move is not replayed before the cutover. Its copies are each other's witnesses, and the sums name no shard, so the whole data center would stop.
+- A copy that goes wrong after its verification serves until the next one, and a view that is only on the list store is compared with nothing (K11). Copies that are all built wrongly in one way [have no witness](rows-take-over-without-a-witness.md) (K10).
+  Each of these takes a machine that computes wrongly behind all checksums, or a bug. The brief's faults are crashes, pauses, restarts and partitions. Verifying at intervals would shorten the time of wrong answers, but only computing every answer twice would end them, and both are new features.
+
+## Test
+
+`ServingListCopyTest`, and `faults/wrong_list_copy_serves_on_after_a_rollback.py`. `aListNodeThatAlwaysBuildsWronglyLosesItsReads` shows the first thing that is left, and is expected to fail.
+`Bench` required a holder in the serving store at every step. It now excuses a list copy from the verdict against it until it is a holder again.

@@ -72,7 +72,8 @@ final class JoinedReports {
         IntStream.concat(IntStream.of(main.origins()), IntStream.of(view.origins()))
             .distinct()
             .toArray(),
-        digest.length == 0 ? null : isDigested ? revision(main, view) : main.revision());
+        digest.length == 0 ? null : isDigested ? revision(main, view) : main.revision(),
+        null);
   }
 
   private static @Nullable Revision revision(CopyReport main, CopyReport view) {

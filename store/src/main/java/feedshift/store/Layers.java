@@ -1,11 +1,13 @@
 package feedshift.store;
 
 import feedshift.core.api.ControlApi.CopyReport;
+import feedshift.core.api.ControlApi.Served;
 import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.core.api.HistoryApi;
 import feedshift.core.api.StoreApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.View;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.Copies;
@@ -73,10 +75,26 @@ final class Layers {
 
   CopyReport reportOn(Copy copy, long expectedBytes) {
     CopyReport report = main.reportOn(copy, expectedBytes);
+    long served = hash(0, report.digest(), 0);
+    boolean coversMore = false;
     for (ViewLayer view : views()) {
+      int firstBucket = report.digest().length;
       report = view.addTo(report);
+      if (view.serves()) {
+        served = hash(served, report.digest(), firstBucket);
+      } else {
+        coversMore |= report.digest().length > firstBucket;
+      }
     }
-    return report;
+    return coversMore ? report.serving(new Served(served)) : report;
+  }
+
+  private static long hash(long seed, long[] digest, int firstBucket) {
+    long hash = seed;
+    for (int bucket = firstBucket; bucket < digest.length; bucket++) {
+      hash = Bytes.mix(hash + 1) + digest[bucket];
+    }
+    return hash;
   }
 
   /** The node's work on the views that do not serve yet, or null if no view is enabled. */

@@ -60,6 +60,23 @@ class MismatchTest {
     bench.runUntil(() -> bench.status().of(View.LIKES).phase() == ViewApi.Phase.SERVING);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMismatchInANewViewFailsNoOtherRead(boolean areRowsWrong) {
+    move();
+    bench.stores.values().forEach(store -> store.hasFaultsOnlyInNewView = true);
+    List.of(LIST, ROW_A, ROW_B, ROW_C).forEach(this::buildLikes);
+    (areRowsWrong ? List.of(ROW_A, ROW_B, ROW_C) : List.of(LIST))
+        .forEach(node -> bench.store(node).damage(SHARD));
+    bench.commands(Command.enable(View.LIKES, "test"));
+    bench.runUntil(() -> {
+      assertThat(bench.shard(SHARD).live()).containsAnyOf(ROW_A, ROW_B, ROW_C);
+      return bench.status().of(View.LIKES).phase() == ViewApi.Phase.SERVING;
+    });
+    assertThat(Arrays.stream(bench.shard(SHARD).live()))
+        .noneMatch(node -> bench.store(node).isWrong(SHARD));
+  }
+
   @Test
   void itEndsByItselfOnceTheListCopyIsRebuiltAndAgrees() {
     differForGood(LIST);

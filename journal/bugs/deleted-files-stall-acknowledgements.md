@@ -31,7 +31,7 @@ That is about 100 ms for each gigabyte, so the six fetches of `box`, of 1.6 GB e
 A node removes a large file's name at once, keeps the file open, and has `Shrinker` free it in pieces of 4 MiB, with a rest as long as each piece took. This is in the node's disk, so it covers the log's files and erased shards too.
 A file that is still open, or has a second name, is deleted as before. So is one that would bring the waiting space over a quarter of the free space.
 
-Each node has one more thread. A program that copies a running node's folder may now read a deleted file only in part.
+Each node has one more thread. A program that copied a running node's folder could read a deleted file only in part, [until 0.9.3](backup-reads-a-shrunken-file.md).
 
 ## Test
 

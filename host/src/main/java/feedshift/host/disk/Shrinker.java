@@ -1,5 +1,6 @@
 package feedshift.host.disk;
 
+import feedshift.host.os.Linux;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -47,14 +48,14 @@ public final class Shrinker {
         && Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS);
   }
 
-  /** Deletes a file that nobody has open. One with a second name, as in a backup, is left alone. */
+  /** Leaves a file alone that has a second name or a reader, as in a backup. */
   boolean tryToDelete(Path file) {
     try {
-      boolean hasOneName = Files.getAttribute(file, "unix:nlink").equals(1);
-      if (hasOneName) {
+      boolean isUnused = Files.getAttribute(file, "unix:nlink").equals(1) && Linux.isUnused(file);
+      if (isUnused) {
         delete(file);
       }
-      return hasOneName;
+      return isUnused;
     } catch (IOException _) {
       return false; // It may be read-only, or gone already.
     }

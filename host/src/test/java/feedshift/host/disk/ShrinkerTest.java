@@ -6,7 +6,9 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,15 +30,13 @@ class ShrinkerTest {
     Disk disk = new FileDisk(folder, shrinker);
     largeFile(disk.folder("shard"), "rows").close();
     List<Long> mebibytesAtRests = new ArrayList<>();
-    try (FileChannel spy = FileChannel.open(folder.resolve("shard/rows"))) {
-      onRest = () -> mebibytesAtRests.add(Io.get(spy::size) / MIB);
+    onRest = () -> mebibytesAtRests.add(Io.get(() -> sizeOfDeleted("shard/rows")) / MIB);
 
-      disk.delete("shard");
-      assertThat(disk.list()).isEmpty();
-      assertThat(shrinker.owedBytes()).isEqualTo(BYTES);
+    disk.delete("shard");
+    assertThat(disk.list()).isEmpty();
+    assertThat(shrinker.owedBytes()).isEqualTo(BYTES);
 
-      tasks.forEach(Runnable::run);
-    }
+    tasks.forEach(Runnable::run);
 
     assertThat(mebibytesAtRests).containsExactly(16L, 12L, 8L, 4L);
     assertThat(shrinker.owedBytes()).isZero();
@@ -69,6 +69,36 @@ class ShrinkerTest {
 
     assertThat(disk.list()).containsExactly("backup");
     assertThat(backup).hasSize(BYTES);
+  }
+
+  @Test
+  void soDoesOneThatABackupIsReading() throws IOException {
+    Disk disk = new FileDisk(folder, shrinker);
+    largeFile(disk, "rows").close();
+    try (FileChannel backup = FileChannel.open(folder.resolve("rows"))) {
+      disk.delete("rows");
+      tasks.forEach(Runnable::run);
+
+      assertThat(disk.list()).isEmpty();
+      assertThat(backup.size()).isEqualTo(BYTES);
+    }
+  }
+
+  /** Goes by the shrinker's own descriptor, since another would keep the file whole. */
+  private long sizeOfDeleted(String name) throws IOException {
+    Path deleted = folder.toRealPath().resolve(name + " (deleted)");
+    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          if (Files.readSymbolicLink(descriptor).equals(deleted)) {
+            return Files.size(descriptor);
+          }
+        } catch (NoSuchFileException _) {
+          // Another thread has closed this one.
+        }
+      }
+    }
+    throw new NoSuchFileException(deleted.toString());
   }
 
   private static DiskFile largeFile(Disk disk, String name) {

@@ -2,10 +2,12 @@ package feedshift.simulation;
 
 import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +88,84 @@ class ErasureDeadlinesTest {
       }
     }
     awaitNoHolder(run, EAST, _ -> true);
+  }
+
+  @Test
+  void aPassThatHasUsedUpItsLeisureStopsResting() {
+    ErasureRun run = ErasureRun.start(ErasureRun::withArchive);
+    run.fillTheLog();
+    run.postIntoTheArchive();
+    deleteAndAwaitTheHorizon(run);
+    sleepThroughRound(run, Duration.ofDays(13));
+    assertThat(holders(run, EAST)).anyMatch(file -> file.startsWith("cluster-"));
+
+    // To the pass, this is a log so large that it has taken five days so far.
+    Arrays.stream(run.cluster().all()).forEach(it -> run.world().jumpClock(it, Duration.ofDays(5)));
+    run.seconds(24);
+    assertThat(holders(run, EAST)).isEmpty();
+  }
+
+  @Test
+  void anArchiveThatIsDownKeepsNoTextOnTheDisks() {
+    ErasureRun run = ErasureRun.start(ErasureRun::withArchive);
+    run.postIntoTheArchive();
+    run.cluster().archive.setState(SimObjectStore.State.DOWN);
+    run.app().answer(EAST, Purges.START);
+    run.seconds(5);
+    deleteAndAwaitTheHorizon(run);
+    sleepThroughRound(run, Duration.ofDays(4));
+    awaitNoHolder(run, EAST, file -> !file.startsWith("cluster-"));
+
+    run.cluster().archive.setState(SimObjectStore.State.UP);
+    Purges.await(run.cluster(), run.app(), EAST);
+  }
+
+  @Test
+  void aMoveThatStaysPausedKeepsNoText() {
+    ErasureRun run = ErasureRun.start();
+    run.post(EAST);
+    run.operator().command(EAST, "start", "{\"cutover\":false}");
+    run.operator().awaitAll(EAST, "ready");
+    run.seconds(35);
+    run.operator().command(EAST, "pause");
+    int[] rows = run.cluster().nodes(EAST, Role.ROW);
+    run.cluster().kill(rows);
+    deleteAndAwaitTheHorizon(run);
+    run.cluster().start(rows);
+    for (int day = 0; day < 7; day++) {
+      sleepThroughRound(run, Duration.ofDays(Math.min(day, 1)));
+    }
+    assertThat(holders(run, EAST)).anyMatch(file -> file.endsWith(".rows"));
+
+    sleepThroughRound(run, Duration.ofDays(1));
+    assertThat(holders(run, EAST)).noneMatch(file -> file.contains("rows"));
+    run.operator().command(EAST, "resume");
+    run.operator().command(EAST, "cutover");
+    run.operator().awaitAll(EAST, "moved");
+  }
+
+  /** An open bug: bytes that cannot be read are left to an operator, and so is their object. */
+  @Test
+  void aDamagedObjectThatNoLogUsesKeepsNoText() {
+    ErasureRun run = ErasureRun.start(it -> ErasureRun.withSpares(ErasureRun.withArchive(it)));
+    run.postIntoTheArchive();
+    run.planSeats(3, 4, 5).finish();
+    String drained = "/" + run.cluster().name(run.cluster().nodes(EAST, Role.LOG)[0]) + "/";
+    String object =
+        holders(run, EAST).stream().filter(it -> it.contains(drained)).findFirst().orElseThrow();
+    run.cluster().archive.damage(object, run.cluster().archive.size(object) / 2);
+    run.delete(EAST);
+    run.app().answer(EAST, Purges.START);
+    run.seconds(20);
+    assumeFalse(holders(run, EAST).contains(object), "expected to fail: it keeps its texts");
+  }
+
+  private void deleteAndAwaitTheHorizon(ErasureRun run) {
+    restartGateways(run, EAST);
+    run.delete(EAST);
+    for (int round = 0; round < 4; round++) {
+      sleepThroughRound(run, Duration.ZERO);
+    }
   }
 
   private static void replaceEachLogNode(ErasureRun run) {

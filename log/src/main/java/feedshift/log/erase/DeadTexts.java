@@ -31,6 +31,7 @@ final class DeadTexts {
 
   private final Host host;
   private final DirectoryKeeper directory;
+  private volatile Pace pace = Pace.STEADY;
   private final KeptTexts kept = new KeptTexts();
 
   DeadTexts(Host host, DirectoryKeeper directory) {
@@ -84,6 +85,11 @@ final class DeadTexts {
     return directory.read(end, posts -> posts.deletedBeyond(author, place, end));
   }
 
+  /** Holds for all of its editors. */
+  void setPace(Pace pace) {
+    this.pace = pace;
+  }
+
   /** Erases in this replica's own entries. One thread uses it at a time. */
   EntryEditor ownEditor(Place horizon) {
     return new Editor(horizon, true);
@@ -127,7 +133,9 @@ final class DeadTexts {
     @Override
     public void spent(long bytes) {
       for (unpacedBytes += bytes; unpacedBytes >= STEP_BYTES; unpacedBytes -= STEP_BYTES) {
-        host.rest(REST_NANOS);
+        if (pace != Pace.UNLIMITED) {
+          host.rest(REST_NANOS);
+        }
       }
     }
   }

@@ -46,6 +46,9 @@ public final class Eraser {
   private static final Duration LOCAL_PERIOD = Duration.ofDays(3);
   private static final Duration ARCHIVE_PERIOD = Duration.ofDays(12);
 
+  /** A pass that gets through the archive this soon is not interrupted for the disk. */
+  private static final Duration ARCHIVES_TURN = Duration.ofDays(1);
+
   /** Each replica's period is this much longer than the last one's, so their passes seldom meet. */
   private static final Duration STAGGER = Duration.ofHours(5);
 
@@ -231,14 +234,21 @@ public final class Eraser {
     Progress.Pass whole = progress.whole();
     boolean isPurgeDue = orders.horizon().holds(orders.wanted()) && owesPurge(progress);
     Progress.Pass running = progress.pass();
-    // An archive that is another cluster's may stay so, and must not keep texts on the disk.
-    boolean skipsArchive =
-        ownership() == Ownership.FOREIGN && hasPassed(LOCAL_PERIOD, progress.searchedAt());
-    if (skipsArchive) {
-      return running != null && !running.goal().isWhole()
-          ? null
-          : new Progress.Goal(
-              0, orders.horizon(), Math.max(1, end.index()), false, false, host.wallMillis());
+    if (partition.archive() != null
+        && running != null
+        && running.stage() == Progress.Stage.ARCHIVE) {
+      // An archive that is large, down or another cluster's must not keep texts on the disk.
+      Progress.Goal slow = running.goal();
+      if (hasPassed(LOCAL_PERIOD, progress.searchedAt())
+          && hasPassed(ARCHIVES_TURN, slow.beganAt())) {
+        return new Progress.Goal(
+            0,
+            orders.horizon(),
+            Math.max(1, end.index()),
+            false,
+            slow.isUrgent(),
+            host.wallMillis());
+      }
     }
     if (running != null && (!isPurgeDue || running.goal().isUrgent())) {
       return null;
@@ -299,6 +309,7 @@ public final class Eraser {
     }
     Place horizon = pass.goal().horizon();
     LogEditor editor = log.get().editor();
+    texts.setPace(Pace.of(pass, host.wallMillis()));
     return switch (pass.stage()) {
       case LOCAL ->
           editor
@@ -371,7 +382,8 @@ public final class Eraser {
       isBusy = reached != null;
       if (reached != null) {
         loop.schedule(
-            reached.goal().isUrgent() ? Duration.ZERO : ROUTINE_REST, () -> goOn(threads));
+            Pace.of(reached, host.wallMillis()) == Pace.LEISURELY ? ROUTINE_REST : Duration.ZERO,
+            () -> goOn(threads));
       }
     }
   }

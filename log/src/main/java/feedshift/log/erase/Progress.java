@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param pass the one under way, if any
  * @param searchedAt when the last finished pass began, in Unix milliseconds, or 0
  * @param whole the last finished pass that included the archive
+ * @param suspended a pass that goes on in the archive once the present one has searched the disk
  */
-public record Progress(@Nullable Pass pass, long searchedAt, @Nullable Pass whole) {
+public record Progress(
+    @Nullable Pass pass, long searchedAt, @Nullable Pass whole, @Nullable Pass suspended) {
   private static final int VERSION = 1;
-  private static final Codec<Progress> CODEC = Codec.of(Progress.class);
+  private static final Codec<Progress> CODEC = Codec.of(Progress.class).paddedWithZeros(1);
 
   /** The parts of a pass. Segments move from the disk to the archive, so the disk comes first. */
   public enum Stage {
@@ -102,7 +104,7 @@ public record Progress(@Nullable Pass pass, long searchedAt, @Nullable Pass whol
 
   static Progress decode(byte[] note) {
     return note.length == 0
-        ? new Progress(null, 0, null)
+        ? new Progress(null, 0, null, null)
         : SmallFile.decode("the progress of erasure", VERSION, CODEC, note);
   }
 
@@ -111,8 +113,12 @@ public record Progress(@Nullable Pass pass, long searchedAt, @Nullable Pass whol
   }
 
   Progress with(Pass reached) {
+    Pass waiting = null;
+    if (!reached.goal.isWhole) {
+      waiting = pass != null && pass.goal.isWhole ? pass : suspended;
+    }
     return reached.stage == Stage.OVER
-        ? new Progress(null, reached.goal.beganAt, reached.goal.isWhole ? reached : whole)
-        : new Progress(reached, searchedAt, whole);
+        ? new Progress(waiting, reached.goal.beganAt, reached.goal.isWhole ? reached : whole, null)
+        : new Progress(reached, searchedAt, whole, waiting);
   }
 }

@@ -8,6 +8,7 @@ import feedshift.views.sort.Scratch;
 import feedshift.views.sort.ScratchFile;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,6 +58,8 @@ final class SavedFetch {
 
   /** The state's parts that have not been built or dropped, by shard. */
   private final Map<Integer, Part> parts = new ConcurrentHashMap<>();
+
+  private final BitSet unwanted = new BitSet();
 
   private volatile UnaryOperator<Scratch> guard = UnaryOperator.identity();
   private volatile @Nullable State state;
@@ -116,7 +119,15 @@ final class SavedFetch {
   /** Whether it has changes that go on from where the copy stands. */
   boolean isFor(Copy copy) {
     Part part = parts.get(copy.shard);
-    return part != null && part.owner == copy.owner && Arrays.equals(state().from, copy.positions);
+    return part != null
+        && !unwanted.get(copy.shard)
+        && part.owner == copy.owner
+        && Arrays.equals(state().from, copy.positions);
+  }
+
+  /** No copy may use a shard's changes any more, so they go once no step has them open. */
+  void giveUp(int shard) {
+    unwanted.set(shard);
   }
 
   boolean has(int shard) {

@@ -114,6 +114,10 @@ final class SavedFetches {
     }
   }
 
+  void giveUp(int shard) {
+    all.forEach(fetch -> fetch.giveUp(shard));
+  }
+
   List<Copy> usersOf(SavedFetch fetch) {
     return copies.all().stream().filter(fetch::isFor).toList();
   }

@@ -48,6 +48,7 @@ public final class StoreEraser {
   private final LongSupplier oldestNeededCut;
   private final LongSupplier freeBytes;
   private final CleanFiles cleanFiles;
+  private final PausedCopies pausedCopies;
   private final SmallFile<MergedAt> mergedAt;
 
   /**
@@ -64,13 +65,18 @@ public final class StoreEraser {
 
   /** The suppliers run on the node's loop. The first gives -1 until the node follows a plan. */
   public StoreEraser(
-      StoreNode node, Copies copies, LongSupplier oldestNeededCut, LongSupplier freeBytes) {
+      StoreNode node,
+      Copies copies,
+      LongSupplier oldestNeededCut,
+      LongSupplier freeBytes,
+      PausedCopies pausedCopies) {
     this.freeBytes = freeBytes;
     this.node = node;
     this.copies = copies;
     this.oldestNeededCut = oldestNeededCut;
     host = node.host();
     cleanFiles = new CleanFiles(node);
+    this.pausedCopies = pausedCopies;
     mergedAt =
         new SmallFile<>(host.disk(), "merged-at", 1, Codec.of(MergedAt.class).paddedWithZeros(1));
     wanted = new long[node.layout().streams()];
@@ -94,6 +100,7 @@ public final class StoreEraser {
     boolean isOrdered = node.role() == Role.ROW && orders.lineage() == copies.lineage();
     if (isOrdered) {
       wanted = orders.wanted();
+      pausedCopies.emptyIfDue(orders.horizon());
       startMerging();
       rowCopies.forEach(copy -> releaseReplacedFiles(copy, cut));
     }
@@ -168,7 +175,11 @@ public final class StoreEraser {
     }
     String why = "";
     for (Copy copy : left) {
-      why = obstacleTo(copy, goal);
+      // A paused copy still loses the texts whose deletes it has.
+      boolean mergesPart =
+          pausedCopies.includes(copy)
+              && !Positions.hold(CleanFiles.mergedThrough(copy, node.layout()), copy.positions);
+      why = obstacleTo(copy, mergesPart ? copy.positions : goal);
       if (why.isEmpty()) {
         // The loop must not wait for the store's lock.
         host.workers().execute(((RowStore) copy.store)::compactFully);

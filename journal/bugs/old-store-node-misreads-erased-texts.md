@@ -20,8 +20,11 @@ A drained log node could come back in the same way, so the holder of a seat give
 Leaving the copy out of verifications would not have been enough, since a list copy may serve without one. Refusing every earlier release would have stopped the rolling upgrade.
 The cost is a last field in a store's report and in `raft.ask-holder`. A new leader takes the reports of an earlier release one round trip later. A drain of a log node must end before the upgrade.
 
-Not done: barred row copies still do not serve again just because the list node that differed is stopped, since that copy may be the right one. A log machine that is *replaced* by one with release 0.9.0 is not kept out by this rule.
+Not done: barred row copies still do not serve again just because the list node that differed is stopped, since that copy may be the right one.
+
+A log machine that was *replaced* by one with release 0.9.0 still got in, since its empty folder has no label. Since 0.9.3, a replica answers no survey of a release that cannot read its log, and without both peers' answers that node copies nothing and does not vote (`OutdatedLogNodes`).
+The same rule covers seats and refills, and keeps 0.9.1 and 0.9.2 from a log that has the newest erased form. Those three calls have a new last field.
 
 ## Test
 
-`OutdatedStoresTest`, `SeatMovesTest.aNodeThatMissedTheUpgradeGetsNoSeat`, and `faults/erased_short_review_stops_all_reads_in_a_rollback_to_an_old_list_node.py`.
+`OutdatedStoresTest`, `ShortTextsTest.aLogMachineWithAnEarlierReleaseEntersOnlyIfItCanReadTheLog`, `SeatMovesTest.aNodeThatMissedTheUpgradeGetsNoSeat`, and `faults/erased_short_review_stops_all_reads_in_a_rollback_to_an_old_list_node.py`.

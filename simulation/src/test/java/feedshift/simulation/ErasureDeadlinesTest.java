@@ -4,15 +4,19 @@ import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import feedshift.core.api.LogApi;
+import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimObjectStore;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -142,6 +146,27 @@ class ErasureDeadlinesTest {
     run.operator().command(EAST, "resume");
     run.operator().command(EAST, "cutover");
     run.operator().awaitAll(EAST, "moved");
+  }
+
+  @Test
+  void aCopyThatIsBuiltFromTheArchiveGetsNoTextThatIsDue() {
+    ErasureRun run = ErasureRun.start(ErasureRun::withArchive);
+    run.postIntoTheArchive();
+    deleteAndAwaitTheHorizon(run);
+    assertThat(holders(run, EAST)).anyMatch(file -> file.startsWith("cluster-"));
+
+    int row = run.cluster().nodes(EAST, Role.ROW)[0];
+    int log = run.cluster().nodes(EAST, Role.LOG)[0];
+    int[] shards = IntStream.range(0, run.cluster().layout.shards()).toArray();
+    for (boolean takesEvents : List.of(false, true)) {
+      var query =
+          new LogApi.ChangesQuery(
+              0, new Place(0, 0), new Place(5, 0), shards, true, 0, null, null, takesEvents);
+      LogApi.Changes range = run.world().call(row, log, LogApi.CHANGES, query);
+      assertThat(takesEvents ? range.events() : range.shards())
+          .anyMatch(bytes -> bytes.length > 0)
+          .noneMatch(bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("secret"));
+    }
   }
 
   /** An open bug: bytes that cannot be read are left to an operator, and so is their object. */

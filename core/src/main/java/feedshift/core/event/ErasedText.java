@@ -2,6 +2,7 @@ package feedshift.core.event;
 
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 
 /**
@@ -11,7 +12,8 @@ import java.util.Arrays;
  *
  * <p>The highest bit of the rating's byte marks the event. The content hash follows that byte, then
  * zeros, and then four bytes that restore the CRC. A text under 9 bytes leaves too little room for
- * that, so its event gets a {@link PackedHead}. See docs/formats/log-entries.md.
+ * that, so its event gets a {@link PackedHead}, and is a {@link TinyText} if that is not enough.
+ * See docs/formats/log-entries.md.
  */
 public final class ErasedText {
   static final int MARK = 0x80;
@@ -36,7 +38,10 @@ public final class ErasedText {
     return event.tailBytes() < ROOM_BYTES && event.hasText();
   }
 
-  /** Whether its text is so short, and its ids are so long, that it cannot be erased as it is. */
+  /**
+   * Whether its text is so short, and its ids are so long, that it can only become a {@link
+   * TinyText}.
+   */
   public static boolean lacksRoom(EventView event) {
     return isShort(event) && !fitsIn(event);
   }
@@ -52,17 +57,22 @@ public final class ErasedText {
     out.putSized(bytes);
   }
 
-  /** Changes the bytes under the view, which must be of an event that it {@link #fitsIn}. */
+  /** Changes the bytes under the view, which must be of an event with a text or a URL. */
   public static void erase(EventView event) {
-    if (!fitsIn(event)) {
-      throw new IllegalArgumentException("the event has no text that can be erased in place");
+    if (!event.hasText()) {
+      throw new IllegalArgumentException("the event has no text to erase");
+    }
+    if (lacksRoom(event) && !TinyText.fits(event)) {
+      throw new DamagedData("an event has a time that no release accepts");
     }
     byte[] bytes = event.array();
     long hash = event.contentHash();
     int crc = Bytes.checksum(bytes, event.offset(), event.length());
     int patchAt = event.offset() + event.length() - Integer.BYTES;
 
-    if (isShort(event)) {
+    if (lacksRoom(event)) {
+      TinyText.write(event.toEvent(), hash, bytes, event.offset(), event.length());
+    } else if (isShort(event)) {
       PackedHead.write(event.toEvent(), bytes, event.offset(), event.length() - KEPT_BYTES);
       Bytes.setLong(bytes, patchAt - Long.BYTES, hash);
     } else {
@@ -76,12 +86,31 @@ public final class ErasedText {
     event.wrap(bytes, event.offset(), event.length());
   }
 
-  /** The shortest erased form of an event that has a {@link PackedHead}. */
+  /**
+   * The shortest erased form of an event that has a {@link PackedHead}. A {@link TinyText} gets no
+   * hash here, since few readers need it.
+   */
   static byte[] unpacked(byte[] bytes, int offset, int length) {
-    Event head = PackedHead.read(bytes, offset, length - KEPT_BYTES);
     ByteWriter out = new ByteWriter();
-    write(head, Bytes.getLong(bytes, offset + length - KEPT_BYTES), out);
+    if (PackedHead.isWideIn(bytes, offset, length)) {
+      write(PackedHead.read(bytes, offset, PackedHead.WIDE_BYTES), 0, out);
+    } else {
+      Event head = PackedHead.read(bytes, offset, length - KEPT_BYTES);
+      write(head, Bytes.getLong(bytes, offset + length - KEPT_BYTES), out);
+    }
     return out.toArray();
+  }
+
+  /** A view of an event's shortest erased form, which every release since 0.8.0 reads. */
+  public static EventView shortest(EventView event) {
+    ByteWriter out = new ByteWriter();
+    write(event.toEvent(), event.contentHash(), out);
+    return new EventView().wrap(out.array(), 0, out.size());
+  }
+
+  /** An event as stores and gateways get it. Only log replicas need to know a {@link TinyText}. */
+  public static EventView outsideTheLog(EventView event) {
+    return event.isTiny() ? shortest(event) : event;
   }
 
   /** Writes the shortest erased form of an event whose original had this content hash. */

@@ -10,11 +10,13 @@ import feedshift.log.partition.LogEntry;
 import feedshift.log.partition.Places;
 import feedshift.log.serve.DirectoryKeeper;
 import feedshift.runtime.Host;
+import feedshift.runtime.Refused;
 import feedshift.runtime.SecretHash;
 import feedshift.views.directory.PostRecord;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Asks a replica's post directory which texts belong to deleted posts. Its calls wait for the disk,
@@ -32,15 +34,18 @@ final class DeadTexts {
   private final Host host;
   private final DirectoryKeeper directory;
   private volatile Pace pace = Pace.STEADY;
-  private final KeptTexts kept = new KeptTexts();
+  private final SavedOrders orders;
+  private volatile boolean hasMetTinyText;
 
-  DeadTexts(Host host, DirectoryKeeper directory) {
+  DeadTexts(Host host, DirectoryKeeper directory, SavedOrders orders) {
     this.host = host;
     this.directory = directory;
+    this.orders = orders;
   }
 
-  KeptTexts kept() {
-    return kept;
+  /** Whether a pass has stopped at a text whose erased form it may not write yet. */
+  boolean awaitsTinyTexts() {
+    return hasMetTinyText && !orders.coverTinyTexts();
   }
 
   /** Whether a place holds a delete of the post that a post or an edit is about. */
@@ -51,20 +56,36 @@ final class DeadTexts {
 
   /** Erases the event in place if its post is deleted within the horizon, and says if it has. */
   boolean eraseIfDead(EventView event, Place horizon) {
-    boolean isDue = ErasedText.fitsIn(event) && isDead(event, horizon);
-    if (isDue) {
-      ErasedText.erase(event);
-    } else if (ErasedText.lacksRoom(event) && isDead(event, horizon)) {
-      kept.note(event.actor());
+    if (!event.hasText() || !isDead(event, horizon)) {
+      return false;
     }
-    return isDue;
+    if (ErasedText.lacksRoom(event) && !orders.coverTinyTexts()) {
+      hasMetTinyText = true;
+      throw new Refused(
+          Refused.Reason.NOT_READY,
+          "a short text waits until the log nodes of both data centers answer with release 0.9.3 or later");
+    }
+    ErasedText.erase(event);
+    return true;
+  }
+
+  /** Tells which events of a range have a text whose post is deleted within the horizon. */
+  Predicate<EventView> deadIn(Place from, Place to, Place horizon) {
+    if (horizon.equals(Places.START)) {
+      return _ -> false;
+    }
+    LongSet deleted = deletedIds(from, to, horizon);
+    return event ->
+        event.hasText()
+            && (!event.type().isPost() || deleted.contains(event.id()))
+            && isDead(event, horizon);
   }
 
   /**
    * The ids of a range's posts that are deleted within the horizon. They are read in order, and
    * spare a look-up of every other post.
    */
-  LongSet deletedIds(Place from, Place to, Place horizon) {
+  private LongSet deletedIds(Place from, Place to, Place horizon) {
     return directory.read(
         horizon,
         posts -> {

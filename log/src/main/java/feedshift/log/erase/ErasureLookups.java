@@ -12,13 +12,13 @@ import feedshift.log.partition.Places;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Refused;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -57,11 +57,8 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
     return read(() -> {
       // An export must hold the delete of each erased post, or it could not be imported.
       Place limit = Places.min(horizon, query.to());
-      boolean erases = !limit.equals(Places.START);
-      LongSet deleted =
-          erases ? texts.deletedIds(query.from(), range.reached(), limit) : LongSet.of();
+      Predicate<EventView> isDead = texts.deadIn(query.from(), range.reached(), limit);
       ByteWriter out = new ByteWriter(range.events().length);
-      ByteWriter erased = new ByteWriter();
       Set<Event> implied =
           new TreeSet<>(Comparator.comparingLong(Event::actor).thenComparingLong(Event::id));
       EventView event = new EventView();
@@ -76,14 +73,8 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
           // The log had lost this delete, and has saved it again only after the export's cut.
           implied.add(ImpliedDelete.of(event));
         }
-        boolean mayBeDead =
-            erases && event.hasText() && (!event.type().isPost() || deleted.contains(event.id()));
-        if (mayBeDead && texts.isDead(event, limit)) {
-          ErasedText.write(event.toEvent(), event.contentHash(), erased.clear());
-          out.putSized(erased.array(), 0, erased.size());
-        } else {
-          out.putSized(event.array(), event.offset(), event.length());
-        }
+        EventView line = isDead.test(event) ? ErasedText.shortest(event) : event;
+        out.putSized(line.array(), line.offset(), line.length());
       }
       implied.forEach(delete -> delete.writeSized(out));
       return new LogApi.Events(range.reached(), out.toArray());

@@ -7,6 +7,7 @@ import feedshift.core.api.LogApi.OwnWrites;
 import feedshift.core.api.LogApi.OwnWritesQuery;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
+import feedshift.core.event.ErasedText;
 import feedshift.core.event.EventView;
 import feedshift.log.partition.LogEntry;
 import feedshift.log.partition.Partition;
@@ -219,11 +220,12 @@ public final class OwnWritesService {
       }
       bytes += event.length();
       complete = writes.size() < MAX_EVENTS && bytes <= MAX_BYTES;
+      EventView own = ErasedText.outsideTheLog(event);
       writes.add(
           new OwnWrite(
               offset,
               verdict == LogEntry.FIRST ? Long.MAX_VALUE : verdict,
-              Arrays.copyOfRange(event.array(), event.offset(), event.offset() + event.length())));
+              Arrays.copyOfRange(own.array(), own.offset(), own.offset() + own.length())));
     }
   }
 }

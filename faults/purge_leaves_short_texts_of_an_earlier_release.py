@@ -36,7 +36,12 @@ def body(bin, control):
         write(c, "e1", posts)
         is_same = sorted(c.must("export").stdout.splitlines()) == before
         left = [file for text in TEXTS for file in holders(data(c), text)]
-        return purge.returncode == 0 and is_same and not left, "purge: %s; the export is the same after a resend: %s; %d files hold a text: %s" % (said(purge), is_same, len(left), left[:2])
+        return purge.returncode == 0 and is_same and not left, "purge: %s; the export is the same after a resend: %s; %d files hold a text: %s" % (
+            said(purge),
+            is_same,
+            len(left),
+            left[:2],
+        )
 
 
 main(body)

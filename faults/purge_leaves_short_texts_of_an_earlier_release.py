@@ -4,6 +4,7 @@ Right: no file holds them, and a node that has copied the erased log still knows
 """
 
 import contextlib
+import json
 import os
 import shutil
 
@@ -16,6 +17,11 @@ from release_lib import built
 TEXTS = ["~P1N", "~B0b!", "~Lied?", "~Al lie"]
 
 
+def exported(c):
+    """Without the white space, in which an export says when it was taken."""
+    return sorted(json.dumps(json.loads(line)) for line in c.must("export").stdout.splitlines())
+
+
 def body(bin, control):
     earlier = contextlib.nullcontext(os.environ["OLD_FEEDSHIFT"]) if "OLD_FEEDSHIFT" in os.environ else built("18468e4a")
     with earlier as old, Deployed(old, EAST + WEST, *ROW) as c:
@@ -26,7 +32,7 @@ def body(bin, control):
         c.must("nodes", "restart")
         write(c, "e1", [dict(delete, time=T0 + 1) for delete in deletes(posts)])
         purge = c.run("purge", "--wait", "--patience", "10")
-        before = sorted(c.must("export").stdout.splitlines())
+        before = exported(c)
 
         for name in ("e1", "e2", "e3"):
             c.stop(name)
@@ -34,7 +40,7 @@ def body(bin, control):
             c.start(name)
             c.await_ready()
         write(c, "e1", posts)
-        is_same = sorted(c.must("export").stdout.splitlines()) == before
+        is_same = exported(c) == before
         left = [file for text in TEXTS for file in holders(data(c), text)]
         return purge.returncode == 0 and is_same and not left, "purge: %s; the export is the same after a resend: %s; %d files hold a text: %s" % (
             said(purge),

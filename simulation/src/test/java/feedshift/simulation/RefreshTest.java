@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.core.feed.FeedKey;
 import feedshift.harness.history.Fault;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -225,6 +227,42 @@ class RefreshTest {
         show(s, post(s, AUTHOR, id, -15_000 * id));
         assertThat(screen.refresh(Dc.values()[(int) id % 2])).containsExactly(id);
       }
+    });
+  }
+
+  @Test
+  void soMayAllClocksOfASide() {
+    play(s -> {
+      List<String> late = App.each(3, 4, id -> post(s, AUTHOR, id, -15_000 * id));
+      show(s, post(s, AUTHOR, 2, 0));
+      for (Role role : List.of(Role.GATEWAY, Role.CONTROL)) {
+        for (int node : s.east(role)) {
+          s.world.jumpClock(node, Duration.ofMinutes(10));
+        }
+      }
+      s.runMillis(2000);
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      show(s, late);
+      assertThat(screen.refresh(EAST)).containsExactly(3L, 4L, 5L, 6L);
+    });
+  }
+
+  @Test
+  void anIdThatWasChosenToHaveAnotherPostsHashHidesNothing() {
+    play(s -> {
+      long other = Scenario.CROWD;
+      BigInteger factor = BigInteger.valueOf(0xc2b2ae3d27d4eb4fL);
+      long apart = (AUTHOR - other) * factor.modInverse(BigInteger.ONE.shiftLeft(64)).longValue();
+      long id = Math.max(0, -apart) + 9001;
+      long chosen = id + apart;
+      assertThat(FeedKey.hash(1, chosen, other)).isEqualTo(FeedKey.hash(1, id, AUTHOR));
+      String twin = post(s, other, chosen, 0);
+      String late = post(s, AUTHOR, id, 0);
+      show(s, s.app.follow(READER, 1, other), twin);
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      show(s, late, s.app.delete(other, 2, chosen));
+      assertThat(screen.refresh(WEST)).containsExactly(id);
+      assertThat(screen.refresh(EAST)).isEmpty();
     });
   }
 

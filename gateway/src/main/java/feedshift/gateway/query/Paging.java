@@ -64,8 +64,16 @@ public final class Paging {
   /** On a later page of a home feed's refresh, the reader's unfollows at its first page. */
   private final long unfollowsAtStart;
 
+  /** For a {@code top} that takes over no marks. */
+  private final long newSalt;
+
   public Paging(
-      int limit, @Nullable Cursor cursor, @Nullable Cursor newerThan, RefreshClock.Reading time) {
+      int limit,
+      @Nullable Cursor cursor,
+      @Nullable Cursor newerThan,
+      RefreshClock.Reading time,
+      long newSalt) {
+    this.newSalt = newSalt;
     this.limit = limit;
     this.time = time;
     long guard = newerThan == null ? 0 : newerThan.guard();
@@ -192,13 +200,14 @@ public final class Paging {
   }
 
   private Coverage cover(long[] read, FeedKey from) {
-    Coverage seen = new Coverage(lower(from, FeedEntries.key(read, 0)));
+    FeedKey floor = lower(from, FeedEntries.key(read, 0));
+    Coverage seen = had == null ? new Coverage(floor, newSalt) : had.successor(floor, newSalt);
     for (int i = 0; i < FeedEntries.count(read); i++) {
       FeedKey entry = FeedEntries.key(read, i);
       if (entry.compareTo(seen.floor()) >= 0) {
         break;
       }
-      seen.add(Coverage.Mark.of(entry));
+      seen.add(seen.markOf(entry));
     }
     return seen;
   }
@@ -239,15 +248,16 @@ public final class Paging {
         Objects.requireNonNullElse(after == null ? top.seen() : planned, new Coverage(last));
     // A full top may have left out entries, from the millisecond of its last mark down.
     Coverage rest =
-        new Coverage(
-            whole.isFull() ? new FeedKey(whole.oldestMarkedTime() + 1, 0, 0) : whole.floor());
+        whole.successor(
+            whole.isFull() ? new FeedKey(whole.oldestMarkedTime() + 1, 0, 0) : whole.floor(),
+            newSalt);
     unshown(whole, shown).filter(mark -> mark.time() <= last.time()).forEach(rest::add);
     return new Cursor(last, rest, session, 1 + (after == null ? unfollows : unfollowsAtStart));
   }
 
   /** The marks of entries that the reader had not got, and does not get with this page. */
   private Stream<Coverage.Mark> unshown(Coverage plan, List<FeedKey> shown) {
-    Set<Coverage.Mark> onPage = shown.stream().map(Coverage.Mark::of).collect(Collectors.toSet());
+    Set<Coverage.Mark> onPage = shown.stream().map(plan::markOf).collect(Collectors.toSet());
     Coverage before = Objects.requireNonNull(had);
     return plan.marks().filter(mark -> !onPage.contains(mark) && !before.has(mark));
   }

@@ -76,7 +76,12 @@ public final class Parameters {
 
   /** Adds what the cursor requires to the session. */
   public Query.Page page(
-      FeedKind kind, long subject, boolean admin, Session session, RefreshClock.Reading time) {
+      FeedKind kind,
+      long subject,
+      boolean admin,
+      Session session,
+      RefreshClock.Reading time,
+      long newSalt) {
     int limit = limit();
     String gather = single("gather");
     boolean unbatched = gather != null;
@@ -87,7 +92,7 @@ public final class Parameters {
       throw new Problem(403, "gather=unbatched needs the admin token");
     }
     Cursor cursor = cursor("cursor");
-    Paging paging = new Paging(limit, cursor, cursor("newer_than"), time);
+    Paging paging = new Paging(limit, cursor, cursor("newer_than"), time, newSalt);
     if (cursor != null && !cursor.session().isEmpty()) {
       session.include(cursor.session());
     }

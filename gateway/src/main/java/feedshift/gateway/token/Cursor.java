@@ -28,15 +28,20 @@ public record Cursor(FeedKey place, @Nullable Coverage seen, String session, lon
   }
 
   public String encode() {
+    long salt = seen == null ? Coverage.NO_SALT : seen.neededSalt();
+    boolean isSalted = salt != Coverage.NO_SALT;
     return TokenFormat.CURSOR.seal(
-        seen == null ? 1 : guard == 0 ? 2 : 3,
+        seen == null ? 1 : isSalted ? 4 : guard == 0 ? 2 : 3,
         out -> {
           write(place, out);
+          if (isSalted) {
+            out.putLong(salt);
+          }
           if (seen != null) {
             seen.write(out);
             out.putSized(session.getBytes(US_ASCII));
           }
-          if (guard != 0) {
+          if (guard != 0 || isSalted) {
             out.putVarLong(guard);
           }
         });
@@ -51,7 +56,7 @@ public record Cursor(FeedKey place, @Nullable Coverage seen, String session, lon
                 ? new Cursor(readPlace(in))
                 : new Cursor(
                     readPlace(in),
-                    Coverage.read(in),
+                    Coverage.read(in, version == 4 ? in.getLong() : Coverage.NO_SALT),
                     new String(in.getSized(), US_ASCII),
                     version == 2 ? 0 : TokenFormat.natural(in)));
   }

@@ -80,7 +80,7 @@ final class JsonBenchmark {
                       FeedKind.HOME,
                       1,
                       new Paging(
-                          50, null, null, new RefreshClock.Reading(TIME, 0, false, false, 0)),
+                          50, null, null, new RefreshClock.Reading(TIME, 0, false, false, 0), 0),
                       false),
                   row,
                   0,

@@ -1,18 +1,24 @@
 package feedshift.gateway.token;
 
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.feed.FeedKey;
-import org.junit.jupiter.api.Test;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChosenMarksTest {
   private static final long TIME = 1_700_000_000_000L;
+  private static final FeedKey CHOSEN = new FeedKey(TIME, 9208958362965631652L, 53);
 
-  /** This bug is open. See journal/bugs/chosen-ids-make-work-quadratic.md. */
-  @Test
-  void aChosenIdDoesNotMarkAnotherPostAsSeen() {
-    Coverage seen = new Coverage(new FeedKey(TIME - 1, 0, 0));
-    seen.add(Coverage.Mark.of(new FeedKey(TIME, 9208958362965631652L, 53)));
-    assumeFalse(seen.covers(new FeedKey(TIME, 9001, 42)), "expected to fail: the marks are equal");
+  @ParameterizedTest
+  @ValueSource(longs = {Coverage.NO_SALT, 1, -7})
+  void aChosenIdMarksAnotherPostAsSeenOnlyWithoutASalt(long salt) {
+    Coverage seen = new Coverage(new FeedKey(TIME - 1, 0, 0), salt);
+    seen.add(seen.markOf(CHOSEN));
+    String top = new Cursor(CHOSEN, seen, "").encode();
+    Coverage read = Objects.requireNonNull(Cursor.decode("newer_than", top).seen());
+    assertThat(read.covers(CHOSEN)).isTrue();
+    assertThat(read.covers(new FeedKey(TIME, 9001, 42))).isEqualTo(salt == Coverage.NO_SALT);
   }
 }

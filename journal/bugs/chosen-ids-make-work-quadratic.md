@@ -34,12 +34,11 @@ The directory and the catalog of old identities are now at version 2, and a fold
 - **One user's chosen likes still share a cell of the view `likes`.** It takes about 18 bytes for each, and every step that touches it reads it whole, so tens of millions could fill a heap. They can also crowd the row of another post's likers, whose list then reads slowly or is refused.
   Log nodes compute that key, gateways name it in reads, and digests compare it between nodes, so one node cannot change it alone. Letting a store spill a full cell under a secret key was worked through, and given up:
   which likes spill depends on their order, so digests would differ, and a gateway's read names no author. It needs a second set of tables, which is built from the log like a new view.
-- **A refresh's marks have a public hash of 32 bits.** An author can give a post the mark of another with the same time, and a reader who is shown the first then misses the second. A secret would change what the marks in a `top` mean.
-  Older gateways would then refuse it or repeat entries, so it has to wait for a record that all gateways of both sides know it.
+- A refresh's marks [have a salt](chosen-id-hides-a-post-from-a-refresh.md) since 0.9.3.
 - **Content is compared by XXH3 with no secret.** Only events of one identity are compared, so no work grows, and an actor can at most have their own second content taken for a repeat. Erased events and exports keep only this hash, so it cannot be replaced for them.
 
 ## Test
 
 `ChosenIdsTest`, whose two large cases run out of time on 18468e4a. Its `chosenPostsGetCellsOfTheirOwnAndEarlierOnesKeepTheirs` fails without the secret, and so does `OldIdentitiesTest.idsThatShareAPublicHashAndATimeStayApart`. `SecretHashTest` covers the hash of the tables in memory.
-`ChosenIdsTest.chosenLikesGetCellsOfTheirOwn` and `ChosenMarksTest` show what is left, and are expected to fail.
+`ChosenIdsTest.chosenLikesGetCellsOfTheirOwn` shows what is left, and is expected to fail.
 `faults/one_follow_of_an_author_with_colliding_posts_stops_a_side.py` and `faults/one_users_colliding_likes_stall_all_stores.py` pass.

@@ -49,7 +49,7 @@ On the final code, 928984bf, the fresh seeds 7000 to 7379 ran. 376 passed, and n
 
 - In 7198 and 7260, the west had stopped, and was still not ready after 120 s. The harness was wrong. It drew a copy from before the west had joined, so the west restarted on its newest disks and went on taking writes.
   The "newest" disks that it got afterwards were old by then, and it rightly stopped. On that commit both seeds pass once the copy holds the west's disks, and only such copies are drawn now.
-- In 7187 and 7279, one refresh got 503 for its session, at a time that the checker does not excuse.
+- In 7187 and 7279, one refresh got 503 for its session, at a time that the checker does not excuse. That [is fixed](../bugs/session-of-a-lone-refill-waits-for-the-other-side.md) in 0.9.3.
 
 ## The old seeds
 

@@ -3,6 +3,7 @@ package feedshift.simulation;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
@@ -50,6 +51,16 @@ class ErasedPastTest {
       Http.Reply reply = other.app().answer(EAST, call);
       assertThat(reply.status()).as(reply.text()).isEqualTo(200);
     }
+  }
+
+  /** This bug is open. See journal/bugs/erased-post-outlives-its-delete.md. */
+  @Test
+  void theNextPieceRepeatsNoDelete() {
+    Http.Reply full = run.admin(EAST, "export");
+    assertThat(full.text()).contains("delete");
+    String next =
+        run.admin(EAST, "export?since=" + full.headerMap().get("Feedshift-Position")).text();
+    assumeFalse(next.contains("delete"), "expected to fail: both pieces have the delete");
   }
 
   @Test

@@ -283,6 +283,13 @@ public final class Session {
         required[layout.stream(home, partition)], isWriters ? writtenByHome[home.ordinal()] : 0);
   }
 
+  /** Whether any part of it still has a position with that home. */
+  boolean needs(Dc home) {
+    return hasPositionsIn(home)
+        || joined.stream().anyMatch(part -> part.needs(home))
+        || (ofCursor != null && ofCursor.needs(home));
+  }
+
   private boolean hasPositionsIn(Dc home) {
     for (int partition = 0; partition < layout.partitions(); partition++) {
       if (position(partition, home) > 0) {

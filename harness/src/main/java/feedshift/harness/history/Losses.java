@@ -1,7 +1,6 @@
 package feedshift.harness.history;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What the loss of a data center's disks does to the promises. Its last answers are void, since
@@ -36,16 +35,15 @@ public final class Losses {
         history.faults().stream()
             .filter(fault -> fault.reach() == Fault.Reach.LONE_REFILL)
             .toList();
-    List<Fault> newLogs = Stream.concat(losses.stream(), loneRefills.stream()).toList();
     List<Exchange> doubtful =
         history.exchanges().stream()
             .filter(exchange ->
-                ends.stream().anyMatch(end -> isVoidedBy(end, exchange))
-                    || loneRefills.stream().anyMatch(refill -> exchange.start() <= refill.end()))
+                ends.stream().anyMatch(end -> isVoidedBy(end, exchange)))
             .toList();
     return new History(
         history.exchanges().stream()
-            .filter(exchange -> !isExplained(exchange, newLogs, doubtful))
+            .filter(exchange -> !isExplained(exchange, losses, doubtful))
+            .filter(exchange -> loneRefills.stream().noneMatch(refill -> isOwedTo(refill, exchange, history.exchanges())))
             .map(exchange ->
                 losses.stream().anyMatch(loss -> isVoidedBy(loss, exchange))
                     ? new Exchange(
@@ -85,18 +83,48 @@ public final class Losses {
 
   /** A session that had a doubtful answer may be told so, and an export may have to start over. */
   private static boolean isExplained(
-      Exchange exchange, List<Fault> newLogs, List<Exchange> doubtful) {
+      Exchange exchange, List<Fault> losses, List<Exchange> doubtful) {
     Call call = exchange.call();
     if (call.isExport()) {
       return exchange.reply().status() == 400
           && call.path().contains(ExportCheck.SINCE)
-          && newLogs.stream().anyMatch(loss -> loss.hits(exchange) && loss.end() < exchange.end());
+          && losses.stream().anyMatch(loss -> loss.hits(exchange) && loss.end() < exchange.end());
     }
     return exchange.reply().status() == 409
         && !call.isWrite()
         && doubtful.stream()
             .anyMatch(
                 earlier -> continues(call, earlier.call()) && earlier.end() <= exchange.start());
+  }
+
+  /** A lone refill explains the refusal only of a token that was given out before its end. */
+  private static boolean isOwedTo(Fault loneRefill, Exchange refusal, List<Exchange> all) {
+    Call call = refusal.call();
+    if (call.isWrite() || refusal.reply().status() != (call.isExport() ? 400 : 409)) {
+      return false;
+    }
+    List<Exchange> sources =
+        all.stream().filter(earlier -> earlier.end() <= refusal.start() && !earlier.equals(refusal) && gaveTokenOf(call, earlier)).toList();
+    if (refusal.end() < loneRefill.start()
+        || sources.stream().allMatch(source -> source.start() > loneRefill.end())) {
+      return false;
+    }
+    if (call.isExport()) {
+      return loneRefill.hits(refusal) && loneRefill.end() < refusal.end();
+    }
+    // A session starts over with its 409, and a refresh with a new first page.
+    int startsOver = call.session() == null ? 200 : 409;
+    return sources.stream()
+        .filter(source -> source.start() > loneRefill.end() && !source.call().isWrite())
+        .noneMatch(source -> loneRefill.hits(source) && source.reply().status() == startsOver);
+  }
+
+  private static boolean gaveTokenOf(Call call, Exchange earlier) {
+    if (!call.isExport()) {
+      return continues(call, earlier.call());
+    }
+    String position = earlier.reply().header(ExportCheck.POSITION_HEADER);
+    return !position.isEmpty() && call.path().endsWith(ExportCheck.SINCE + position);
   }
 
   /** Whether a call is of an earlier one's session, or a later page of the same refresh. */

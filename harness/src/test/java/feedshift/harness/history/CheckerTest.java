@@ -655,6 +655,34 @@ class CheckerTest {
     expect(WELL_FORMED);
   }
 
+  @Test
+  void aLoneRefillExcusesOneRefusalOfASession() {
+    add(Call.get(EAST, COUNTERS).inSession(1, "s"), ModelCluster.read(COUNTERS, List.of(), "s"));
+    refillAlone(EAST);
+    add(Call.get(EAST, COUNTERS).inSession(1, "s"), reply(409, "{}"));
+    expect();
+
+    add(Call.get(EAST, COUNTERS).inSession(1, "s"), reply(409, "{}"));
+    expect(WELL_FORMED);
+  }
+
+  @Test
+  void aLoneRefillSpoilsOnlyEarlierPositionsOfExports() {
+    export("", "early");
+    refillAlone(EAST);
+    add(Call.get(EAST, Call.EXPORT_PATH + "?since=early"), reply(400, "{}"));
+    export("", "late");
+    expect();
+
+    add(Call.get(EAST, Call.EXPORT_PATH + "?since=late"), reply(400, "{}"));
+    expect(WELL_FORMED);
+  }
+
+  private void refillAlone(int dc) {
+    faults.add(new Fault("refill", Fault.Reach.LONE_REFILL, now, now, dc));
+    pass(20);
+  }
+
   /** The loss begins now, and lasts a second. */
   private void goOnOldDisks(int dc, long copiedAt, long vouchedAt) {
     Fault.OldDisks disks = new Fault.OldDisks(copiedAt, vouchedAt);

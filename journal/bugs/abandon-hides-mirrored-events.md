@@ -22,6 +22,9 @@ While the peer is abandoned, every cut takes all that is mirrored, which also me
 Nobody knows in which order the lost side showed those events, so one cut takes them all. That has two costs. If they are seconds of work for the stores, reads get 503 for that long.
 And if one partition's mirror was further than another's, an event may be shown although an earlier one never arrived.
 
+Since 0.9.3, control does not record an abandonment while it is still admitting a backlog of the lost side's known cuts, as after a partition. Those go in their order and at the stores' pace, and `abandon` may have to be run again meanwhile (`CutPlannerTest`).
+Admitting them after the record was the first plan, but control starts to lead afresh at that record, and forgets them. Events of no known cut still come in one cut, since any step within them could show a later one first.
+
 ## Test
 
 `AbandonedSideTest.whatWasMirroredIsShownAndExportedFromTheFirstMoment` and `faults/abandon_hides_events_that_were_mirrored.py`.

@@ -29,8 +29,14 @@ An export also had the delete once for each range with the post or an edit. The 
 **Still open:** the next `--since` has that delete again, since it is saved after the export's cut (`export_repeats_an_implied_delete`). Failing the first export instead would take one try for each range, and without the line it could not be imported.
 The next piece cannot leave the delete out, since a position does not say whether its export had the post erased or whole.
 
+Three more designs were weighed for 0.9.3, and none was built:
+
+- The position cannot name the deletes that were written early. It goes out in a header and in the first line, before any range is read, and the last line must match it.
+- A pass over the whole log before the cut would save those deletes in time. It would read the archive twice for every export, and hold back the answer's head for as long.
+- An export could read on to its end, so that all such deletes are saved, and then fail once. That trades a repeated line, which an import takes as a duplicate, for a failed backup just after a restore.
+
 Treating an erased event as deleted, with no event in the log, was dropped: the restored copies would never have heard of it.
 
 ## Test
 
-`ErasedPastTest` and `ImpliedDeletesTest`.
+`ErasedPastTest` and `ImpliedDeletesTest`. `ErasedPastTest.theNextPieceRepeatsNoDelete` is expected to fail.

@@ -20,7 +20,8 @@ class SessionOfLoneRefillTest {
     Cluster cluster = new Cluster(world, Shape.plain(64 << 20), new Diary(world));
     App app = new App(cluster);
     SideCommands commands = new SideCommands(cluster);
-    String refresh = POSTS + "&newer_than=" + app.get(WEST, POSTS).json().required("top").asString();
+    String refresh =
+        POSTS + "&newer_than=" + app.get(WEST, POSTS).json().required("top").asString();
     app.save(EAST, app.photo(AUTHOR, 1));
     app.save(WEST, app.photo(AUTHOR, 2));
     world.runFor(Duration.ofSeconds(2));

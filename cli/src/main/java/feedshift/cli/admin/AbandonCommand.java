@@ -85,7 +85,7 @@ public final class AbandonCommand implements Callable<Integer> {
               .formatted(gone.other(), gone));
     }
     return Failure.failed(
-        "the %s still serves, takes writes or has begun a refill, so it is left alone. Stop its nodes first. The %s must also run this release"
+        "the %s still serves, takes writes or has begun a refill, so it is left alone. Stop its nodes first. The %s must also run this release, and be through any backlog of those events"
             .formatted(gone, gone.other()));
   }
 }

@@ -37,13 +37,14 @@ public final class Losses {
             .toList();
     List<Exchange> doubtful =
         history.exchanges().stream()
-            .filter(exchange ->
-                ends.stream().anyMatch(end -> isVoidedBy(end, exchange)))
+            .filter(exchange -> ends.stream().anyMatch(end -> isVoidedBy(end, exchange)))
             .toList();
     return new History(
         history.exchanges().stream()
             .filter(exchange -> !isExplained(exchange, losses, doubtful))
-            .filter(exchange -> loneRefills.stream().noneMatch(refill -> isOwedTo(refill, exchange, history.exchanges())))
+            .filter(exchange ->
+                loneRefills.stream()
+                    .noneMatch(refill -> isOwedTo(refill, exchange, history.exchanges())))
             .map(exchange ->
                 losses.stream().anyMatch(loss -> isVoidedBy(loss, exchange))
                     ? new Exchange(
@@ -104,7 +105,12 @@ public final class Losses {
       return false;
     }
     List<Exchange> sources =
-        all.stream().filter(earlier -> earlier.end() <= refusal.start() && !earlier.equals(refusal) && gaveTokenOf(call, earlier)).toList();
+        all.stream()
+            .filter(earlier ->
+                earlier.end() <= refusal.start()
+                    && !earlier.equals(refusal)
+                    && gaveTokenOf(call, earlier))
+            .toList();
     if (refusal.end() < loneRefill.start()
         || sources.stream().allMatch(source -> source.start() > loneRefill.end())) {
       return false;

@@ -83,6 +83,13 @@ on three log nodes, with no traffic. The bytes read include those from the page 
 By the code, a rewritten segment takes four syncs, and the newest one a fifth on the writing thread. Between passes there is no I/O but for the orders.
 Not measured: the latency of writes during a pass, a post directory that is not in memory, and a row node's merges.
 
+## Two leads that were dismissed
+
+Both were judged from the code, and not tried.
+
+- An old log looks for its archived segments under its present node's name. But the runbook moves one only to the new machine of the same node, and a node without a seat reads its own where they lie. On any other node, a refill would name the entries as unreadable, and not pass over them.
+- Lost deletes are saved 1,000 at a time, each time after a call to every log node, which takes a second if one is silent. A million would thus add minutes to an export, a move or a refill. The restored stores serve meanwhile, since they read no archive.
+
 ## Not built
 
 The event `close`, erasure of the texts that edits replace in living posts, and a way to declare the other data center gone.

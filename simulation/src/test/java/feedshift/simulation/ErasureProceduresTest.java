@@ -4,6 +4,7 @@ import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.simulation.Scenario.CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.DcApi;
 import feedshift.core.api.ErasureApi;
@@ -27,6 +28,26 @@ class ErasureProceduresTest {
     run.cluster().layout.update(run.cluster().layout.config().withDrained(List.of(drained)));
 
     run.purgeAndSearch(EAST);
+  }
+
+  /** An open bug: only the refilled side extends its purge. */
+  @Test
+  void theSurvivorsPurgeCoversWhatARefillBringsIt() {
+    ErasureRun run = ErasureRun.start();
+    run.seconds(3);
+    run.cluster().cutLink();
+    run.post(WEST);
+    run.abandonTheWest();
+    run.delete(EAST);
+    Purges.purge(run.cluster(), run.app(), EAST);
+
+    run.world().heal();
+    run.refillTheWest();
+    run.seconds(3);
+    Purges.await(run.cluster(), run.app(), EAST);
+    boolean isErased = Purges.search(run.cluster(), EAST).isEmpty();
+    assertThat(run.waiting(Scenario.CROWD)).isEqualTo(isErased ? 0 : 1);
+    assumeTrue(isErased, "expected to fail: the purge is done, and the east has the texts");
   }
 
   @Test

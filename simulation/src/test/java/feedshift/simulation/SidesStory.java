@@ -24,10 +24,7 @@ import java.util.random.RandomGenerator;
 final class SidesStory {
   private static final long WITNESS = Scenario.CROWD + 2000;
 
-  /**
-   * A refill's control records its start, its source, and then that the source has accepted it.
-   * Until then it has the open bugs of {@link StaleRefillTest}, so no copy is taken.
-   */
+  /** A refill's control records its start, its source, and then that the source has accepted it. */
   private static final int ACCEPTED = 3;
 
   /** How a data center goes away. */
@@ -191,7 +188,7 @@ final class SidesStory {
       keepDown(dc);
     }
     switch (remains) {
-      case OLD_DISKS -> anyCopy().restore(cluster.nodes(dc));
+      case OLD_DISKS -> anyCopyOf(dc).restore(cluster.nodes(dc));
       case NO_DISKS -> wipe(dc, _ -> true);
       case LOG_DISKS -> {
         wipe(dc, node -> !cluster.has(node, Role.LOG));
@@ -258,12 +255,11 @@ final class SidesStory {
         commands.awaitState(dc, state -> state.version() >= ACCEPTED);
       }
       absences.cutLink();
-      boolean isAccepted = commands.awaitState(dc, _ -> true).version() >= ACCEPTED;
       keepDown(dc);
       abandon(dc);
       absences.healLink();
       absences.revive();
-      if (isAccepted && !staysAbandoned(dc)) {
+      if (!staysAbandoned(dc)) {
         throw new AssertionError("the " + dc + " was abandoned, and is back without a new refill");
       }
       run.step("refill the " + dc + " anew");
@@ -302,8 +298,10 @@ final class SidesStory {
     }
   }
 
-  private Disks anyCopy() {
-    return copies.get(random.nextInt(copies.size()));
+  /** A copy from before a side joined would leave it on its newest disks. */
+  private Disks anyCopyOf(Dc dc) {
+    List<Disks> held = copies.stream().filter(copy -> copy.hasDisksOf(dc)).toList();
+    return held.get(random.nextInt(held.size()));
   }
 
   /** Nobody vouches for the old disks, so every answer must hold, and nothing may be lost. */
@@ -313,7 +311,7 @@ final class SidesStory {
     int[] nodes = random.nextBoolean() ? cluster.nodes(dc) : Disks.ofLogAndControl(cluster, dc);
     absences.leaves(dc);
     Disks newest = Disks.of(cluster);
-    anyCopy().putBack(nodes);
+    anyCopyOf(dc).putBack(nodes);
     cluster.world.runFor(Duration.ofMillis(random.nextInt(8000)));
 
     run.step("the " + dc + " gets its newest disks");

@@ -11,6 +11,7 @@ import feedshift.gateway.routing.LogPoll;
 import feedshift.runtime.Loop;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/admin/purge} and {@code /v1/admin/erasures}, for this data center. */
 public final class PurgeEndpoint {
@@ -30,18 +31,8 @@ public final class PurgeEndpoint {
 
   /** Orders a purge of all that either data center has saved by now. */
   public void start(Exchange exchange) {
-    long[] saved = new long[layout.streams()];
-    if (node.isAlone()) {
-      // An abandoned side cannot say what it has saved, but its deletes that are here count.
-      for (int partition = 0; partition < layout.partitions(); partition++) {
-        int stream = layout.stream(node.dc().other(), partition);
-        saved[stream] = node.safeCut().positions()[stream];
-      }
-    }
-    LogPoll poll = new LogPoll(layout, loop);
-    poll.addSaved(node.awaitedDcs(), saved);
-    poll.run(
-        () ->
+    purger.askSaved(
+        saved ->
             purger.order(
                 saved,
                 survey -> {
@@ -51,24 +42,27 @@ public final class PurgeEndpoint {
                             503,
                             "the log has not saved the order, or lacks some of the other data center's events: send it again"));
                   } else {
-                    answer(exchange, 202, survey);
+                    answer(exchange, 202, survey, null);
                   }
                 }),
-        silent -> exchange.fail(new Problem(503, silent + " did not say what it has saved")));
+        why -> exchange.fail(new Problem(503, why)));
   }
 
   public void status(Exchange exchange) {
     purger.survey(first -> {
-      if (first.waits(first.orders(node.lineage())).isEmpty()) {
+      ErasureApi.Orders orders = first.orders(node.lineage());
+      if (first.waits(orders).isEmpty()) {
         // An early answer's node may since have copied from a node that finished just in time.
-        purger.survey(second -> answer(exchange, 200, second));
+        purger.coverRefills(
+            orders, doubt -> purger.survey(second -> answer(exchange, 200, second, doubt)));
       } else {
-        answer(exchange, 200, first);
+        answer(exchange, 200, first, null);
       }
     });
   }
 
-  private void answer(Exchange exchange, int status, Survey survey) {
+  /** The doubt is what {@link Purger#coverRefills} gave. */
+  private void answer(Exchange exchange, int status, Survey survey, @Nullable String doubt) {
     ErasureApi.Orders orders = survey.orders(node.lineage());
     if (!survey.hasSaved(ErasureApi.Orders.none(layout.streams()))) {
       exchange.fail(
@@ -78,13 +72,14 @@ public final class PurgeEndpoint {
       return;
     }
     List<Survey.Wait> waits = orders.purge() == 0 ? List.of() : survey.waits(orders);
-    String state = waits.isEmpty() ? "done" : "running";
+    String state = waits.isEmpty() && doubt == null ? "done" : "running";
     JsonOut json = new JsonOut().beginObject().name("dc").string(node.dc().toString());
     json.name("state").string(orders.purge() == 0 ? "none" : state);
     json.name("number").number(orders.purge());
     json.name("events").number(Arrays.stream(orders.wanted()).sum());
-    json.name("detail")
-        .string(Purger.isAwaited(orders) || !survey.anyCoversShortTexts() ? purger.obstacle() : "");
+    String obstacle =
+        Purger.isAwaited(orders) || !survey.anyCoversShortTexts() ? purger.obstacle() : "";
+    json.name("detail").string(doubt == null ? obstacle : doubt);
     json.name("waiting").beginArray();
     for (Survey.Wait wait : waits) {
       json.beginObject().name("node").string(layout.nameOf(wait.node()));

@@ -10,6 +10,7 @@ import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.routing.Countdown;
+import feedshift.gateway.routing.LogPoll;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
@@ -20,6 +21,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +66,7 @@ public final class Purger {
 
   private boolean knowsAllUpgraded;
   private boolean isInRound;
+  private boolean isWidening;
   private Loop.Timer nextRound = () -> {};
   private Duration gap = ROUTINE;
   private int controlTurn;
@@ -100,6 +104,81 @@ public final class Purger {
 
   void survey(Consumer<Survey> onDone) {
     Survey.take(layout, loop, node.dc(), ErasureApi.Orders.none(layout.streams()), onDone);
+  }
+
+  /** Finds out what either data center has saved by now, or else says who is silent. */
+  void askSaved(Consumer<long[]> onSaved, Consumer<String> onSilence) {
+    long[] saved = new long[layout.streams()];
+    if (node.isAlone()) {
+      // An abandoned side cannot say what it has saved, but its deletes that are here count.
+      for (int partition = 0; partition < layout.partitions(); partition++) {
+        int stream = layout.stream(node.dc().other(), partition);
+        saved[stream] = node.safeCut().positions()[stream];
+      }
+    }
+    LogPoll poll = new LogPoll(layout, loop);
+    poll.addSaved(node.awaitedDcs(), saved);
+    poll.run(
+        () -> onSaved.accept(saved),
+        silent -> onSilence.accept(silent + " did not say what it has saved"));
+  }
+
+  /**
+   * Widens a purge to the events that a refill of the other data center has carried over. They may
+   * have been acknowledged before the order, and have positions after it.
+   *
+   * @param onDone gets null if the purge covers them already. Else it gets an obstacle, which is
+   *     empty if the purge goes on unaided
+   */
+  void coverRefills(ErasureApi.Orders held, Consumer<@Nullable String> onDone) {
+    if (held.purge() == 0 || !endsBeforeRefill(held, _ -> Long.MAX_VALUE)) {
+      onDone.accept(null);
+      return;
+    }
+    askSaved(
+        saved -> {
+          boolean isShort = endsBeforeRefill(held, stream -> saved[stream]);
+          if (isShort) {
+            widen(held, saved);
+          }
+          onDone.accept(isShort ? "" : null);
+        },
+        onDone);
+  }
+
+  /** Whether a purge covers none of the events that some stream from abroad has since a refill. */
+  private boolean endsBeforeRefill(ErasureApi.Orders orders, IntToLongFunction endOfStream) {
+    DcState state = node.dcState();
+    Dc other = node.dc().other();
+    return state != null
+        && state.refills().stream()
+            .filter(refill -> refill.dc() == other)
+            .anyMatch(refill ->
+                IntStream.range(0, layout.partitions())
+                    .anyMatch(partition -> {
+                      int stream = layout.stream(other, partition);
+                      long kept = refill.kept()[partition];
+                      return orders.wanted()[stream] <= kept
+                          && kept < endOfStream.applyAsLong(stream);
+                    }));
+  }
+
+  /** A failure is passed over, since the next status or round finds the purge short again. */
+  private void widen(ErasureApi.Orders held, long[] wanted) {
+    if (isWidening) {
+      return;
+    }
+    isWidening = true;
+    deliver(
+        new ErasureApi.Orders(
+            held.lineage(), held.purge(), Positions.max(held.wanted(), wanted), held.horizon()),
+        ORDER_ATTEMPTS,
+        survey -> {
+          isWidening = false;
+          if (survey != null) {
+            hurry();
+          }
+        });
   }
 
   /** Orders a purge. The callback gets null if the log has not saved it. */
@@ -234,7 +313,11 @@ public final class Purger {
         node.dc(),
         orders,
         survey -> {
-          Runnable end = () -> endRound(orders.purge() > 0 && !survey.waits(orders).isEmpty());
+          boolean isPurging = orders.purge() > 0 && !survey.waits(orders).isEmpty();
+          if (!isPurging) {
+            coverRefills(orders, _ -> {});
+          }
+          Runnable end = () -> endRound(isPurging);
           if (candidate == null
               || (isAwaited(orders) && !Positions.hold(candidate.positions(), orders.wanted()))) {
             takeCandidate(state, Layout.RAFT_REPLICAS, end);

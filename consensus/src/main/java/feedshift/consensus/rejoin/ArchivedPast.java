@@ -8,6 +8,7 @@ import feedshift.consensus.segment.ArchivedSegment;
 import feedshift.consensus.segment.OldSegments;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -79,12 +80,12 @@ final class ArchivedPast {
         .loop()
         .offload(
             old.catalog().settings().archive().threads(),
-            () -> countOwn(rows),
-            count -> {
-              if (!attempt.onDisk(() -> old.catalog().putAll(rows.subList(0, count)))) {
+            () -> ownRows(rows),
+            own -> {
+              if (!attempt.onDisk(() -> old.catalog().putAll(own))) {
                 return;
               }
-              if (count == rows.size()) {
+              if (own.size() == rows.size()) {
                 adopt();
               } else {
                 startLog();
@@ -93,19 +94,17 @@ final class ArchivedPast {
             _ -> startLog());
   }
 
-  /** A node archives its segments in order, so it has the first ones. */
-  private int countOwn(List<Row> rows) {
-    int low = 0;
-    for (int high = rows.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      ArchivedSegment own = old.catalog().segmentOf(rows.get(middle));
-      if (own.archive().has(own.marks()) && own.archive().has(own.records())) {
-        low = middle + 1;
-      } else {
-        high = middle;
+  /** This node's rows for a peer's, up to the first segment that it lacks. */
+  private List<Row> ownRows(List<Row> rows) {
+    List<Row> own = new ArrayList<>();
+    for (Row row : rows) {
+      ArchivedSegment found = old.catalog().segmentOf(row).underAnyKey();
+      if (found == null) {
+        break;
       }
+      own.add(found.row());
     }
-    return low;
+    return own;
   }
 
   private void startLog() {

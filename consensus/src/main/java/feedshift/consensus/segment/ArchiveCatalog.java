@@ -202,14 +202,7 @@ public final class ArchiveCatalog {
     return LongStream.range(rowOf(index), rows)
         .limit(most)
         .mapToObj(this::intact)
-        .map(it ->
-            new Row(
-                it.firstIndex(),
-                it.lastIndex(),
-                it.size(),
-                it.records().hash(),
-                it.marks().size(),
-                it.marks().hash()))
+        .map(ArchivedSegment::row)
         .toList();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import feedshift.consensus.TestGroup;
 import feedshift.consensus.TestGroup.Keeping;
 import feedshift.consensus.replica.RaftApi;
+import feedshift.runtime.archive.Archive.Ownership;
 import feedshift.runtime.archive.Archived;
 import feedshift.simhost.SimObjectStore;
 import feedshift.simhost.SimObjectStore.State;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveTest {
   private static final long LIMIT = 200 << 10;
@@ -103,6 +105,28 @@ class ArchiveTest {
 
     assertThat(most[0]).isLessThan(LIMIT + 2 * RaftApi.BATCH_BYTES);
     group.assertAllAgree();
+    assertThat(keysOf(1)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyReplicaFindsItsObjectsUnderOtherKeysThanItsPeers(boolean wasTheVisitor) {
+    group.write(500, 1000);
+    group.archives.forEach((node, own) ->
+        own.setOwnership((node == 1) == wasTheVisitor ? Ownership.FOREIGN : Ownership.OWNED));
+    group.write(300, 1000);
+    assertDisksShrink();
+    group.archives.values().forEach(own -> own.setOwnership(Ownership.OWNED));
+    writeAndArchive();
+    List<String> before = keysOf(1);
+
+    world.kill(1);
+    world.disk(1).wipe();
+    group.start(1);
+
+    group.assertAllAgree();
+    assertDisksShrink();
+    assertThat(group.archives.values()).allMatch(own -> own.damageCount() == 0);
     assertThat(keysOf(1)).isEqualTo(before);
   }
 

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -272,9 +273,26 @@ public final class Archive {
     }
   }
 
-  /** Whether the store lists a copy with its size. It reads none of its bytes. */
+  /** Whether the store has a copy's last byte. In a large folder, a listing costs far more. */
   public boolean has(Copy copy) {
-    return listed(copy).filter(it -> it.size() == copy.size()).isPresent();
+    try {
+      uncached(copy).read(copy.size() - 1, new byte[1], 0, 1);
+      return true;
+    } catch (DamagedData missing) {
+      return false;
+    }
+  }
+
+  /** All copies of a file in a folder, whatever their hashes. */
+  public List<Copy> copiesOf(String name) {
+    String folder = name.substring(0, name.lastIndexOf('/'));
+    List<Copy> copies = new ArrayList<>();
+    for (Copy copy = next(folder, new Copy(name, 0, 0));
+        copy != null && copy.name().equals(name);
+        copy = next(folder, copy)) {
+      copies.add(copy);
+    }
+    return copies;
   }
 
   /** When {@link #put} last stored this content under a name, or 0 if the store does not say. */
@@ -335,14 +353,18 @@ public final class Archive {
     return hasHash(copy, copy.hash());
   }
 
-  private boolean hasHash(Copy copy, long hash) {
+  /** Whether a copy's content has a hash. If not, that does not count as damage. */
+  public boolean hasContent(Copy copy, long hash) {
     requireOwnThread(copy.name());
-    boolean isIntact;
     try {
-      isIntact = hashOf(uncached(copy), copy.size()) == hash;
+      return hashOf(uncached(copy), copy.size()) == hash;
     } catch (DamagedData missing) {
-      isIntact = false;
+      return false;
     }
+  }
+
+  private boolean hasHash(Copy copy, long hash) {
+    boolean isIntact = hasContent(copy, hash);
     if (!isIntact) {
       reportDamage();
     }

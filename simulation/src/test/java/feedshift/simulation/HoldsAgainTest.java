@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Role;
+import feedshift.core.config.View;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -60,6 +62,25 @@ class HoldsAgainTest {
     assertServes(AUTHORS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, true", "false, false"})
+  void aRestartInAPartialMoveKeepsTheWayBack(boolean hasAView, boolean losesItsDisk) {
+    start(4, hasAView ? new View[] {View.LIKES} : new View[0]);
+    importPopularPosts(AUTHORS);
+    fillWithLikes(0.78);
+    operator.command(EAST, "start", "{\"shards\":[0,1]}");
+    operator.await(
+        EAST,
+        all ->
+            all.valueStream().limit(2).allMatch(it -> it.get("state").asString().equals("moved")));
+
+    restartListNode(losesItsDisk);
+
+    operator.reach("rollback", "idle");
+    assertThat(fullness()).isLessThan(0.85);
+    assertServes(AUTHORS);
+  }
+
   @Test
   void aSingleShardThatNearlyFillsItsNodeIsRebuilt() {
     start(1);
@@ -106,7 +127,7 @@ class HoldsAgainTest {
         .allSatisfy(peak -> assertThat(peak.get("peak_bytes").asLong()).isBetween(used, 2 * used));
   }
 
-  private void start(int shards) {
+  private void start(int shards, View... views) {
     Shape shape =
         new Shape(
             2,
@@ -121,7 +142,7 @@ class HoldsAgainTest {
             Duration.ofMillis(60),
             Duration.ofMillis(1),
             Duration.ofMillis(40));
-    ClusterConfig config = shape.config();
+    ClusterConfig config = shape.config().withViews(List.of(views));
     List<ClusterConfig.Node> nodes =
         config.nodes().stream()
             .map(node -> node.roles().contains(Role.LIST) ? node.withHeapMb(NODE_MB) : node)

@@ -32,6 +32,7 @@ record RebuildShare(long mostBytes, long aimBytes) {
    *
    * @param serves whether it serves, and so may reach into the reserve
    * @param viewBytes what the optional views take, or took before a restart
+   * @param wayBack what it leaves of the free room, if that is enough for a rollback
    */
   static RebuildShare of(
       Copy copy,
@@ -39,7 +40,8 @@ record RebuildShare(long mostBytes, long aimBytes) {
       List<Copy> all,
       ListBudget budget,
       Sharding sharding,
-      long viewBytes) {
+      long viewBytes,
+      WayBack wayBack) {
     long roomBytes = budget.roomBytes();
     long former = all.stream().mapToLong(other -> other.formerBytes).sum();
     long limit = serves ? budget.roomForDeletesBytes() : roomBytes - budget.reserveBytes() / 3;
@@ -61,15 +63,17 @@ record RebuildShare(long mostBytes, long aimBytes) {
             all.stream()
                 .filter(other -> isUnbuilt(other, copy) && sharding.holdsFeeds(other.shard))
                 .count());
+    WayBack kept = claimed + wayBack.bytes() <= roomBytes ? wayBack : WayBack.NONE;
+    long taken = claimed + kept.bytes();
     long most =
-        Math.max(
-            (long) (MOST_FULLNESS * roomBytes) - claimed, (roomBytes - claimed) / FREE_ROOM_PART);
-    long aim = (long) (AIMED_FULLNESS * roomBytes) - claimed;
+        Math.max((long) (MOST_FULLNESS * roomBytes) - taken, (roomBytes - taken) / FREE_ROOM_PART);
+    long aim = (long) (AIMED_FULLNESS * roomBytes) - taken;
     long own = claim.applyAsLong(copy);
     long excess = Math.max(0, claimed - (scale < 1 ? (long) (MOST_FULLNESS * roomBytes) : limit));
+    long parts = sharers + kept.sharers();
     return new RebuildShare(
-        own + (Math.max(0, most) - excess) / sharers,
-        own - own / UNMEASURED_PART + (Math.max(0, aim) - excess) / sharers);
+        own + Math.max(0, most) / parts - excess / sharers,
+        own - own / UNMEASURED_PART + Math.max(0, aim) / parts - excess / sharers);
   }
 
   /** Whether a copy has as much of its replay ahead of it as the one that is built next. */

@@ -58,6 +58,12 @@ class RebuildShareTest {
             .toList();
     copies.forEach(copy -> copy.formerBytes = formerBytes);
     return RebuildShare.of(
-        copies.getFirst(), serves, copies, BUDGET, Sharding.unsplit(SHARDS), viewBytes);
+        copies.getFirst(),
+        serves,
+        copies,
+        BUDGET,
+        Sharding.unsplit(SHARDS),
+        viewBytes,
+        WayBack.NONE);
   }
 }

@@ -43,6 +43,21 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftDataCenterDown", severity="page", dc="west"}'}
 
+  - name: a lone data center misses no other until its cluster file has one
+    interval: 30s
+    input_series:
+      - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'feedshift_raft_leading{dc="east", group="0"}', values: 1x40}
+      - {series: 'feedshift_node_data_centers{dc="east"}', values: 1x20 2x20}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 15m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftDataCenterDown", severity="page", dc="west"}'}
+
   - name: all gateways stop
     interval: 30s
     input_series:

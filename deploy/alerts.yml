@@ -7,6 +7,7 @@ groups:
         expr: >-
           max by (dc) (up{job="feedshift"}) == 0
           or max by (dc) (absent(up{job="feedshift", dc="east"}) or absent(up{job="feedshift", dc="west"}))
+          unless on () (max(last_over_time(feedshift_node_data_centers[1d])) == 1 and on () up{job="feedshift"})
         for: 30s
         labels: {severity: page}
         annotations:

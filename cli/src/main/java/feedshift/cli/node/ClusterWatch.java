@@ -61,6 +61,11 @@ public final class ClusterWatch {
         .help("The generation of the cluster file that the node follows")
         .callback(out -> out.call((double) this.followed.generation()))
         .register(host.metrics());
+    GaugeWithCallback.builder()
+        .name("feedshift_node_data_centers")
+        .help("How many data centers the cluster file that the node follows has")
+        .callback(out -> out.call(this.followed.dcs().size()))
+        .register(host.metrics());
   }
 
   void poll() {

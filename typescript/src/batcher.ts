@@ -3,7 +3,7 @@ import { type Line, lineOf } from "./encoding.js";
 import { conflict, RefusedError, UnavailableError } from "./errors.js";
 import { RefusedTokens } from "./refused-tokens.js";
 import { SetAside } from "./set-aside.js";
-import type { Transport } from "./transport.js";
+import type { IfArchiveIsDown, Transport } from "./transport.js";
 import type { Event } from "./types.js";
 import { MAX_EVENTS } from "./write-size.js";
 
@@ -29,7 +29,7 @@ export class Batcher {
   constructor(
     private readonly transport: Transport,
     refused: RefusedTokens,
-    private readonly waitsForArchive = false,
+    private readonly ifDown: IfArchiveIsDown = "return",
   ) {
     this.chains = new Chains(refused);
   }
@@ -78,7 +78,7 @@ export class Batcher {
     let concerned = batch;
     try {
       const header = [CHAINS_HEADER, this.chains.heads()] as const;
-      const { answer, sent } = await this.transport.writeFirst(batch, header, this.waitsForArchive);
+      const { answer, sent } = await this.transport.writeFirst(batch, header, this.ifDown);
       if (answer.needsArchive) {
         return this.setAside(batch, sent);
       }
@@ -119,7 +119,7 @@ export class Batcher {
    * saves are sent once more, since only this batcher's tokens include the actor's earlier events.
    */
   private async waitForArchive(actor: string): Promise<void> {
-    this.patient ??= new Batcher(this.transport, new RefusedTokens(), true);
+    this.patient ??= new Batcher(this.transport, new RefusedTokens(), "stay near");
     const { patient } = this;
     const failed = new Set<Pending>();
     const tries = this.aside.of(actor).map((pending) =>

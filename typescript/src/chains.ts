@@ -20,7 +20,9 @@ export class Chains {
   private lost: LostChain[] = [];
   private losses = 0;
 
-  constructor(private readonly refused: RefusedTokens) {}
+  constructor(private readonly refused: RefusedTokens) {
+    refused.origins.begin();
+  }
 
   /** The header for the next write. */
   heads(): string {

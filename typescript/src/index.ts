@@ -31,10 +31,10 @@ export class Feedshift {
   }
 
   /**
-   * Tells this client's batchers that a read of the user's with this token got status 409 in
-   * another process, so that the user's later tokens no longer report that loss.
+   * Tells this client's batchers that it was this user whose read with this token got status 409,
+   * so that their later tokens no longer report that loss.
    */
   noteLossHeard(user: Id, refusedToken: string): void {
-    this.refused.add(refusedToken, digits(user));
+    this.refused.name(refusedToken, digits(user));
   }
 }

@@ -50,9 +50,11 @@ export class LostChain {
   /** Ends the actor's debt if a read has told them of this loss, and says whether it did. */
   settle(actor: string, refused: RefusedTokens, lossesNow: number): boolean {
     const given = (this.actors.get(actor) ?? this.strangers.get(actor))?.given;
-    // A read with a shared token is known to be this actor's only if it had them as its viewer.
+    // An unknown reader is taken for this actor only if nobody else got the token.
     const wasRefused =
-      given && refused.covers(this.found, given.token, given.isShared ? actor : undefined);
+      given &&
+      (refused.covers(this.found, given.token, actor) ||
+        (!given.isShared && refused.covers(this.found, given.token)));
     if (!wasRefused || !this.isToldBy(given, lossesNow)) {
       return false;
     }

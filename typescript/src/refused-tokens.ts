@@ -1,3 +1,6 @@
+import { Origins } from "./origins.js";
+import { Recent } from "./recent.js";
+
 const HISTORY_HEADER = "Feedshift-History";
 const MOST = 20_000;
 
@@ -7,33 +10,57 @@ export interface Moment {
   history?: string;
 }
 
-/** The latest tokens with which a read was told of a loss, and whose read it was. */
+/** When a token was last refused, and its refused reads whose reader the app has not named. */
+interface Refusal {
+  moment: Moment;
+  presumed: Set<string>;
+}
+
+/**
+ * The latest tokens with which a read was told of a loss. Each refusal counts for one reader, whom
+ * the app names. Until it does, the reader is only presumed.
+ */
 export class RefusedTokens {
-  private readonly refusals = new Map<string, Moment>();
+  readonly origins = new Origins();
+  private readonly refusals = new Recent<Refusal>(MOST);
+  private readonly heard = new Recent<Moment>(MOST);
   private moments = 0;
 
   now(headers?: Headers): Moment {
     return { number: ++this.moments, history: headers?.get(HISTORY_HEADER) ?? undefined };
   }
 
-  /** Without headers, only the app knows the viewer. The read may have been in another process. */
-  add(token: string, viewer = "", headers?: Headers): void {
-    const moment = (headers ? undefined : this.refusals.get(` ${token}`)) ?? this.now(headers);
-    this.refusals.set(`${viewer} ${token}`, moment).set(` ${token}`, moment);
-    for (const oldest of this.refusals.keys()) {
-      if (this.refusals.size <= MOST) {
-        break;
-      }
-      this.refusals.delete(oldest);
+  add(token: string, viewer: string, headers: Headers): void {
+    const { moment, presumed } = this.refuse(token, headers);
+    for (const read of this.book(token, viewer, moment)) {
+      presumed.delete(read);
     }
+  }
+
+  /** For a read with no viewer. The reader is a home feed's owner, or else unknown. */
+  presume(token: string, reader: string | undefined, headers: Headers): void {
+    const { moment, presumed } = this.refuse(token, headers);
+    for (const read of this.book(token, reader ?? "", moment)) {
+      presumed.add(read);
+    }
+  }
+
+  /** The app's word replaces what was presumed. The read may have been in another process. */
+  name(token: string, reader: string): void {
+    const known = this.refusals.get(token);
+    for (const read of known?.presumed ?? []) {
+      this.heard.delete(read);
+    }
+    known?.presumed.clear();
+    this.book(token, reader, known?.moment ?? this.now());
   }
 
   /**
    * Whether a read has told of all that was lost by that moment. One from before a further restore
-   * has not. Without a viewer, anyone's read counts.
+   * has not. Without a viewer, it asks for a read whose reader is unknown.
    */
   covers(found: Moment, token: string, viewer = ""): boolean {
-    const refused = this.refusals.get(`${viewer} ${token}`);
+    const refused = this.heard.get(`${viewer} ${token}`);
     return (
       refused !== undefined &&
       (refused.number > found.number ||
@@ -41,5 +68,22 @@ export class RefusedTokens {
         !found.history ||
         refused.history === found.history)
     );
+  }
+
+  private refuse(token: string, headers: Headers): Refusal {
+    const presumed = this.refusals.get(token)?.presumed ?? new Set<string>();
+    const refusal = { moment: this.now(headers), presumed };
+    this.refusals.touch(token, refusal);
+    return refusal;
+  }
+
+  private book(token: string, reader: string, moment: Moment): string[] {
+    // Many users may hold a renewed token's text, so it does not show who read.
+    const origin = reader === "" ? token : this.origins.of(token, reader);
+    const reads = [`${reader} ${token}`, `${reader} ${origin}`];
+    for (const read of reads) {
+      this.heard.touch(read, moment);
+    }
+    return reads;
   }
 }

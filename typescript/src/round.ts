@@ -31,14 +31,6 @@ export class Round {
     this.mayComeBack.delete(gateway);
   }
 
-  /** The other gateways of this one's data center would give the same answer. */
-  leaveSideOf({ isNear }: Gateway): void {
-    this.untried = this.untried.filter((gateway) => gateway.isNear !== isNear);
-    if (isNear) {
-      this.mayComeBack.clear();
-    }
-  }
-
   stayNear(): void {
     this.untried = this.untried.filter((gateway) => gateway.isNear);
   }

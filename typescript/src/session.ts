@@ -70,9 +70,11 @@ export class Session {
       let uncounted = 0;
       for (let first = 0; first < lines.length;) {
         const rest = lines.slice(first, first + MAX_EVENTS);
+        const origin = this.refused.origins.of(this.state, this.viewer);
         const header = [SESSION_HEADER, this.state] as const;
         const { answer, sent, savedEarlier } = await this.transport.writeFirst(rest, header);
         this.keepToken(answer);
+        this.refused.origins.note(this.state, this.viewer, origin);
         const receipt = answer.receipt(first);
         // What a refused attempt saved comes back as duplicates, in this request or a later one.
         uncounted += savedEarlier;
@@ -121,7 +123,7 @@ export class Session {
   /** Whether a user now follows another. It includes that user's own writes. */
   async follows(user: Id, other: Id): Promise<boolean> {
     const path = `/v1/users/${digits(user)}/follows/${digits(other)}`;
-    return (await this.read(path, {}, digits(user))).expect<{ follows: boolean }>().follows;
+    return (await this.read(path)).expect<{ follows: boolean }>().follows;
   }
 
   /** The counters of up to 500 subjects in all, from one snapshot. */
@@ -149,7 +151,7 @@ export class Session {
   }
 
   following(user: Id, options?: PageOptions): Users {
-    return this.users(`/v1/users/${digits(user)}/following`, options, digits(user));
+    return this.users(`/v1/users/${digits(user)}/following`, options);
   }
 
   async totals(subjects: { users?: readonly Id[]; restaurants?: readonly Id[] }): Promise<Totals> {
@@ -161,22 +163,29 @@ export class Session {
     return new Feed((query) => this.read(path, { ...this.forEntries, ...query }, owner), options);
   }
 
-  private users(path: string, options?: PageOptions, owner?: string): Users {
-    return new Users((query) => this.read(path, query, owner), options);
+  private users(path: string, options?: PageOptions): Users {
+    return new Users((query) => this.read(path, query), options);
   }
 
-  /** `owner` is the user in the path of a home feed or a follow, who is its viewer. */
+  /** A home feed's owner is presumed to be its reader, unless the session has a viewer. */
   private read(path: string, query: Query = {}, owner?: string): Promise<Answer> {
     const parameters = Object.entries({ ...query, viewer: this.viewer })
       .filter(([, value]) => value !== undefined && value !== null)
       .map(([name, value]) => [name, String(value)]);
     return this.inTurn(async () => {
       const url = `${path}?${new URLSearchParams(parameters)}`;
-      const answer = await this.transport.read(url, this.state);
-      if (answer.status === 409) {
-        this.refused.add(this.state, this.viewer ?? owner, answer.headers);
-      }
+      const sent = this.state;
+      const reader = this.viewer ?? owner;
+      const origin = this.refused.origins.of(sent, reader);
+      const answer = await this.transport.read(url, sent);
       this.keepToken(answer);
+      if (answer.status !== 409) {
+        this.refused.origins.note(this.state, reader, origin);
+      } else if (this.viewer !== undefined) {
+        this.refused.add(sent, this.viewer, answer.headers);
+      } else {
+        this.refused.presume(sent, owner, answer.headers);
+      }
       this.behind = answer.seconds("Feedshift-Behind");
       return answer;
     });

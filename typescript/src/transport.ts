@@ -26,6 +26,12 @@ export interface Options {
 /** A header is left out if its value is empty. */
 type Header = readonly [name: string, value: string];
 
+/**
+ * What a write does about an answer that needs the archive. A batcher's request holds many users,
+ * who would miss their own writes if it went abroad.
+ */
+export type IfArchiveIsDown = "try anywhere" | "stay near" | "return";
+
 interface Reply {
   gateway: Gateway;
   answer: Answer;
@@ -85,14 +91,11 @@ export class Transport {
     return (await this.retry("reads", (gateway) => this.hedged(gateway, ask))).answer;
   }
 
-  /**
-   * Sends the first of the lines, and as many more as fit. Unless it waits for the archive, an
-   * answer that needs the archive ends it too.
-   */
+  /** Sends the first of the lines, and as many more as fit. */
   async writeFirst(
     lines: readonly Line[],
     header: Header,
-    waitsForArchive = true,
+    ifDown: IfArchiveIsDown = "try anywhere",
   ): Promise<Written> {
     if (lines[0] && isOversized(lines[0])) {
       return { answer: Answer.oversized(lines[0].bytes.length), sent: 1, savedEarlier: 0 };
@@ -105,7 +108,7 @@ export class Transport {
       return { gateway, answer, sent: fitting.length };
     };
     for (;;) {
-      const { answer, sent } = await this.retry("writes", attempt, waitsForArchive);
+      const { answer, sent } = await this.retry("writes", attempt, ifDown);
       if (answer.status !== 413 || sent === 1) {
         return { answer, sent, savedEarlier };
       }
@@ -115,7 +118,7 @@ export class Transport {
   private async retry<R extends Reply>(
     traffic: Traffic,
     attempt: (gateway: Gateway) => Promise<R>,
-    waitsForArchive = true,
+    ifDown: IfArchiveIsDown = "try anywhere",
   ): Promise<R> {
     const start = performance.now();
     for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
@@ -123,12 +126,11 @@ export class Transport {
       const troubles: string[] = [];
       let waitMs = pause;
       let untrusted = 0;
-      let needsArchive: R | undefined;
       const round = new Round(inOrder(this.gateways, traffic, this.turns[traffic]++), this.checks);
       for await (const gateway of round) {
         try {
           const reply = await attempt(gateway);
-          if (reply.answer.isFinal) {
+          if (reply.answer.isFinal || (ifDown === "return" && reply.answer.needsArchive)) {
             reply.gateway.answered();
             return reply;
           }
@@ -138,9 +140,8 @@ export class Transport {
           if (refusal.status === 429) {
             break; // The cluster asks for less load, and another gateway would only add to it.
           }
-          if (!waitsForArchive && reply.answer.needsArchive) {
-            needsArchive = reply;
-            round.leaveSideOf(gateway);
+          if (ifDown === "stay near" && reply.answer.needsArchive) {
+            round.stayNear();
           }
           if (reply.answer.headers.has("Feedshift-Ready")) {
             gateway.answered();
@@ -157,9 +158,6 @@ export class Transport {
           untrusted += /CERT|UNABLE_TO_VERIFY/.test(`${cause.code}`) ? 1 : 0;
         }
         gateway.failed();
-      }
-      if (needsArchive) {
-        return needsArchive;
       }
       // Waiting does not mend a certificate, but one bad gateway must not hide the others.
       if (untrusted === this.gateways.length) {

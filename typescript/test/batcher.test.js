@@ -34,14 +34,71 @@ test("a loss is in an actor's tokens until their own read has reported it", asyn
   const batcher = client.batcher();
   const saveAll = (actors) => Promise.all(actors.map((actor) => batcher.add(follow(actor))));
   const [token] = await saveAll([1, 2, 3]);
-  await assert.rejects(client.session({ token }).homeFeed(1).page(), { status: 409 });
   client.noteLossHeard(2n, token);
+  await assert.rejects(client.session({ token }).homeFeed(1).page(), { status: 409 });
   assert.deepEqual(await saveAll([1, 2, 3, 4]), [
     "after-3",
     "after-3",
     "after-3.after-1",
     "after-3",
   ]);
+});
+
+/** Reads succeed until `lose` is called. The next write then finds its chain lost. */
+function losing() {
+  let isLost = false;
+  const { client } = scripted(({ events }) => ({
+    status: isLost && events.length === 0 ? 409 : 200,
+    headers: {
+      "Feedshift-Chains": isLost ? "lost" : "continued",
+      ...(events.length === 0 && { "Feedshift-Session": "same-cut" }),
+    },
+  }));
+  const batcher = client.batcher();
+  const saveAll = (actors) => Promise.all(actors.map((actor) => batcher.add(follow(actor))));
+  const lose = () => {
+    isLost = true;
+  };
+  const areOwed = async (actors) => (await saveAll(actors)).map((token) => token.includes("."));
+  return { client, saveAll, lose, areOwed };
+}
+
+const refuses = (read) => assert.rejects(read, { status: 409 });
+
+test("a friend's refusal ends only the friend's loss", async () => {
+  const { client, saveAll, lose, areOwed } = losing();
+  const [token] = await saveAll([1, 2, 3, 4]);
+  lose();
+  await refuses(client.session({ token }).homeFeed(2).page());
+  client.noteLossHeard(1, token);
+  await refuses(client.session({ token }).follows(3, 1));
+  await refuses(client.session({ token }).following(4).page());
+  assert.deepEqual(await areOwed([1, 2, 3, 4]), [false, true, true, true]);
+});
+
+test("a refusal of a borrowed token does not end its owner's loss", async () => {
+  const { client, saveAll, lose, areOwed } = losing();
+  const [token] = await saveAll([1]);
+  lose();
+  await refuses(client.session({ token }).rating(7));
+  client.noteLossHeard(2, token);
+  await refuses(client.session({ token, viewer: 3 }).rating(7));
+  assert.deepEqual(await areOwed([1]), [true]);
+});
+
+test("a refusal of a renewed token counts, but only for its known reader", async () => {
+  const { client, saveAll, lose, areOwed } = losing();
+  for (const user of [1, 2, 3, 4]) {
+    const [token] = await saveAll([user]);
+    await client.session({ token, viewer: user }).rating(7);
+  }
+  lose();
+  const token = "same-cut";
+  client.noteLossHeard(1, token);
+  await refuses(client.session({ token }).homeFeed(2).page());
+  await refuses(client.session({ token: "another", viewer: 3 }).rating(7));
+  await refuses(client.session({ token }).rating(7));
+  assert.deepEqual(await areOwed([1, 2, 3, 4]), [false, false, true, true]);
 });
 
 /** Two data centers that can lose their latest writes. A token is the number of a write. */
@@ -182,6 +239,19 @@ test("an event that needs the archive holds up only its own actor", async () => 
   await batcher.flush();
   assert.deepEqual(names(seen.at(-1)), ["1:1", "1:2"]);
   assert.deepEqual([await old, await behind], Array(2).fill(`after-${seen.length}`));
+});
+
+test("it sends nobody to the other data center", async () => {
+  const refusal = { ...NEEDS_ARCHIVE, headers: { "Feedshift-Ready": "true" } };
+  const { client, hosts } = scripted(
+    (request) => (request.url.host === "a" && hasOld(request) ? refusal : CONTINUED),
+    { fallbacks: ["http://b"], retryForMs: 0 },
+  );
+  const batcher = client.batcher();
+  const outcomes = await Promise.allSettled([batcher.add(follow(1)), batcher.add(fresh(2))]);
+  assert.match(hosts(), /^a+$/);
+  assert.match(outcomes[0].reason.message, /needs_archive/);
+  assert.equal(outcomes[1].status, "fulfilled");
 });
 
 test("it fails alone if the archive stays down", async () => {

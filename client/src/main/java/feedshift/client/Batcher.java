@@ -1,5 +1,6 @@
 package feedshift.client;
 
+import feedshift.client.Transport.IfArchiveIsDown;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,24 +32,23 @@ public final class Batcher implements AutoCloseable {
   private final Chains chains;
   private final Thread sender = new Thread(this::run, "feedshift-batcher");
   private final List<Pending> queue = new ArrayList<>();
-  private final boolean waitsForArchive;
+  private final IfArchiveIsDown ifDown;
   private final SetAside aside = new SetAside();
   private @Nullable Batcher patient;
   private boolean closed;
 
-  private Batcher(Transport transport, RefusedTokens refused, boolean waitsForArchive) {
+  private Batcher(Transport transport, RefusedTokens refused, IfArchiveIsDown ifDown) {
     this.transport = transport;
-    this.waitsForArchive = waitsForArchive;
+    this.ifDown = ifDown;
     chains = new Chains(refused);
   }
 
   static Batcher start(Transport transport) {
-    return start(transport, transport.refused(), false);
+    return start(transport, transport.refused(), IfArchiveIsDown.RETURN);
   }
 
-  private static Batcher start(
-      Transport transport, RefusedTokens refused, boolean waitsForArchive) {
-    Batcher batcher = new Batcher(transport, refused, waitsForArchive);
+  private static Batcher start(Transport transport, RefusedTokens refused, IfArchiveIsDown ifDown) {
+    Batcher batcher = new Batcher(transport, refused, ifDown);
     batcher.sender.setDaemon(true);
     batcher.sender.start();
     return batcher;
@@ -141,7 +141,7 @@ public final class Batcher implements AutoCloseable {
     List<Pending> concerned = batch;
     try {
       Transport.Outcome outcome =
-          transport.writeFirst(events(batch), Chains.HEADER, chains.heads(), waitsForArchive);
+          transport.writeFirst(events(batch), Chains.HEADER, chains.heads(), ifDown);
       if (outcome.answer().needsArchive()) {
         setAside(batch, outcome.events());
         return;
@@ -171,7 +171,7 @@ public final class Batcher implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // each failure goes on to its event's future
   private synchronized void setAside(List<Pending> batch, int sent) {
     if (patient == null) {
-      patient = start(transport, new RefusedTokens(), true);
+      patient = start(transport, new RefusedTokens(), IfArchiveIsDown.STAY_NEAR);
     }
     for (List<Pending> ofActor : aside.takeOldest(batch, sent)) {
       List<CompletableFuture<String>> tries =

@@ -30,6 +30,7 @@ final class Chains {
 
   Chains(RefusedTokens refused) {
     this.refused = refused;
+    refused.origins.begin();
   }
 
   /** The header for the next write. */

@@ -39,12 +39,12 @@ public final class Feedshift {
   }
 
   /**
-   * Tells this client's batchers that a read of the user's with this token got status 409 in
-   * another process, so that the user's later tokens no longer report that loss. Reads through this
-   * client do that by themselves.
+   * Tells this client's batchers that it was this user whose read with this token got status 409,
+   * so that their later tokens no longer report that loss. A read through this client does that by
+   * itself if it has a viewer, or is of the user's own home feed.
    */
   public void noteLossHeard(long user, String refusedToken) {
-    transport.refused().add(refusedToken, user);
+    transport.refused().name(refusedToken, user);
   }
 
   /** The settings of a client. */

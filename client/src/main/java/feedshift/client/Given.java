@@ -9,9 +9,10 @@ package feedshift.client;
  * @param losses how many chains the batcher had seen lost by then
  */
 record Given(String token, boolean isShared, boolean isJoined, boolean hadLoss, int losses) {
-  /** A read with a shared token is known to be this actor's only if it has them as its viewer. */
+  /** An unknown reader is taken for this actor only if nobody else got the token. */
   boolean wasRefusedTo(long actor, RefusedTokens refused, RefusedTokens.Moment found) {
-    return refused.covers(token, isShared ? actor : RefusedTokens.ANYONE, found);
+    return refused.covers(token, actor, found)
+        || (!isShared && refused.covers(token, RefusedTokens.ANYONE, found));
   }
 
   /**

@@ -74,11 +74,7 @@ final class LostChain {
 
   private void note(long actor, Debt debt) {
     if (!actors.containsKey(actor)) {
-      strangers.remove(actor);
-      strangers.put(actor, debt);
-      if (strangers.size() > Chain.MOST_ACTORS) {
-        strangers.remove(strangers.keySet().iterator().next());
-      }
+      Recent.touch(strangers, actor, debt, Chain.MOST_ACTORS);
     } else if (debt.token() == null && ofForgotten == null) {
       actors.remove(actor);
     } else {

@@ -1,9 +1,15 @@
 package feedshift.client;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** The latest tokens with which a read was told of a loss, and whose it was. Thread-safe. */
+/**
+ * The latest tokens with which a read was told of a loss. Each refusal counts for one reader, whom
+ * the app names. Until it does, the reader is only presumed. Thread-safe.
+ */
 final class RefusedTokens {
   /** In the place of a viewer. No real one is negative. */
   static final long ANYONE = -1;
@@ -12,7 +18,10 @@ final class RefusedTokens {
 
   private static final int MOST = 20_000;
 
-  private record Refusal(String token, long viewer) {}
+  private record Read(String token, long reader) {}
+
+  /** When a token was last refused, and its refused reads whose reader the app has not named. */
+  private record Refusal(Moment moment, Set<Read> presumed) {}
 
   /**
    * When a gateway told of a loss.
@@ -29,7 +38,10 @@ final class RefusedTokens {
     }
   }
 
-  private final Map<Refusal, Moment> refusals = new LinkedHashMap<>();
+  final Origins origins = new Origins();
+
+  private final Map<String, Refusal> refusals = new LinkedHashMap<>();
+  private final Map<Read, Moment> heard = new LinkedHashMap<>();
   private long moments;
 
   synchronized Moment now(Answer answer) {
@@ -37,26 +49,44 @@ final class RefusedTokens {
   }
 
   synchronized void add(String token, long viewer, Answer answer) {
-    add(token, viewer, now(answer));
+    Refusal refusal = refuse(token, answer);
+    book(token, viewer, refusal.moment()).forEach(refusal.presumed()::remove);
   }
 
-  /** For a read whose viewer only the app knows. It may have been in another process. */
-  synchronized void add(String token, long viewer) {
-    Moment known = refusals.get(new Refusal(token, ANYONE));
-    add(token, viewer, known == null ? new Moment(++moments, "") : known);
+  /** For a read with no viewer. The reader is a home feed's owner, or else {@link #ANYONE}. */
+  synchronized void presume(String token, long reader, Answer answer) {
+    Refusal refusal = refuse(token, answer);
+    refusal.presumed().addAll(book(token, reader, refusal.moment()));
   }
 
-  private void add(String token, long viewer, Moment moment) {
-    refusals.put(new Refusal(token, viewer), moment);
-    refusals.put(new Refusal(token, ANYONE), moment);
-    while (refusals.size() > MOST) {
-      refusals.remove(refusals.keySet().iterator().next());
+  /** The app's word replaces what was presumed. The read may have been in another process. */
+  synchronized void name(String token, long reader) {
+    Refusal known = refusals.get(token);
+    if (known != null) {
+      known.presumed().forEach(heard::remove);
+      known.presumed().clear();
     }
+    book(token, reader, known == null ? new Moment(++moments, "") : known.moment());
+  }
+
+  private Refusal refuse(String token, Answer answer) {
+    Refusal last = refusals.get(token);
+    Refusal refusal = new Refusal(now(answer), last == null ? new HashSet<>() : last.presumed());
+    Recent.touch(refusals, token, refusal, MOST);
+    return refusal;
+  }
+
+  private List<Read> book(String token, long reader, Moment moment) {
+    // Many users may hold a renewed token's text, so it does not show who read.
+    String origin = reader == ANYONE ? token : origins.of(token, reader);
+    List<Read> reads = List.of(new Read(token, reader), new Read(origin, reader));
+    reads.forEach(read -> Recent.touch(heard, read, moment, MOST));
+    return reads;
   }
 
   /** Whether such a read has told of all that was lost by that moment. */
   synchronized boolean covers(String token, long viewer, Moment found) {
-    Moment refused = refusals.get(new Refusal(token, viewer));
+    Moment refused = heard.get(new Read(token, viewer));
     return refused != null && refused.covers(found);
   }
 }

@@ -4,7 +4,6 @@ import feedshift.client.balance.Balancer.Traffic;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,13 +46,6 @@ final class Round {
   /** The gateway is ready, and has refused only this call. */
   void refusedBy(URI gateway) {
     mayComeBack.remove(gateway);
-  }
-
-  /** The other gateways of this one's data center would give the same answer. */
-  void leaveSideOf(URI gateway) {
-    Predicate<URI> isBeside = other -> gateways.isNearest(other) == gateways.isNearest(gateway);
-    untried.removeIf(isBeside);
-    mayComeBack.removeIf(isBeside);
   }
 
   void stayNear() {

@@ -26,6 +26,7 @@ public final class Session {
   record PostBatch(Map<String, @Nullable Entry> posts) {}
 
   private final Transport transport;
+  private final RefusedTokens refused;
   private final Lock turn = new ReentrantLock();
   private volatile String token;
   private volatile long viewer = RefusedTokens.ANYONE;
@@ -36,6 +37,7 @@ public final class Session {
   Session(Transport transport, String token) {
     this.transport = transport;
     this.token = token;
+    refused = transport.refused();
   }
 
   /** Names the reader, who then sees their own writes at once, whichever session made them. */
@@ -134,28 +136,23 @@ public final class Session {
 
   /** Whether a user now follows another. It includes that user's own writes. */
   public boolean follows(long user, long other) {
-    return read("/v1/users/" + user + "/follows/" + other, "", user)
-        .expect(Follows.class)
-        .follows();
+    return read("/v1/users/" + user + "/follows/" + other, "").expect(Follows.class).follows();
   }
 
   /** The users who like a post now. It needs the view likes. */
   public Users likers(PostId post) {
     return new Users(
-        this,
-        "/v1/users/" + post.author() + "/posts/" + post.id() + "/likers",
-        RefusedTokens.ANYONE,
-        PAGE_SIZE);
+        this, "/v1/users/" + post.author() + "/posts/" + post.id() + "/likers", PAGE_SIZE);
   }
 
   /** The users who follow a user. It needs the view graph. */
   public Users followers(long user) {
-    return new Users(this, "/v1/users/" + user + "/followers", RefusedTokens.ANYONE, PAGE_SIZE);
+    return new Users(this, "/v1/users/" + user + "/followers", PAGE_SIZE);
   }
 
   /** The users whom a user follows, with that user's own writes. It needs the view graph. */
   public Users following(long user) {
-    return new Users(this, "/v1/users/" + user + "/following", user, PAGE_SIZE);
+    return new Users(this, "/v1/users/" + user + "/following", PAGE_SIZE);
   }
 
   /** The totals of up to 500 subjects in all. It needs the view graph. */
@@ -177,16 +174,26 @@ public final class Session {
     return read("/v1/counters", query).expect(Counters.class);
   }
 
-  private Answer read(String path, String query) {
+  Answer read(String path, String query) {
     return read(path, query, RefusedTokens.ANYONE);
   }
 
-  /** Takes the user in the path of a home feed or a follow, who is its viewer. */
+  /** A home feed's owner is presumed to be its reader, unless the session has a viewer. */
   Answer read(String path, String query, long owner) {
-    long reader = viewerParameter.isEmpty() ? owner : viewer;
+    boolean hasViewer = !viewerParameter.isEmpty();
+    long reader = hasViewer ? viewer : owner;
     return inTurn(() -> {
-      Answer answer = transport.read(path + "?" + query + viewerParameter, token, reader);
+      String sent = token;
+      String origin = refused.origins.of(sent, reader);
+      Answer answer = transport.read(path + "?" + query + viewerParameter, sent);
       keepToken(answer);
+      if (answer.status() != 409) {
+        refused.origins.note(token, reader, origin);
+      } else if (hasViewer) {
+        refused.add(sent, reader, answer);
+      } else {
+        refused.presume(sent, reader, answer);
+      }
       behind = answer.behind();
       return answer;
     });
@@ -199,8 +206,10 @@ public final class Session {
 
   private Transport.Outcome write(List<Event> events) {
     return inTurn(() -> {
+      String origin = refused.origins.of(token, viewer);
       Transport.Outcome outcome = transport.writeFirst(events, Transport.SESSION_HEADER, token);
       keepToken(outcome.answer());
+      refused.origins.note(token, viewer, origin);
       return outcome;
     });
   }

@@ -37,6 +37,14 @@ final class Transport {
    */
   record Outcome(Answer answer, int events, int savedEarlier) {}
 
+  /** What a write does about an answer that {@link Answer#needsArchive}. */
+  enum IfArchiveIsDown {
+    TRY_ANYWHERE,
+    /** A batcher's request holds many users, who would miss their own writes if it went abroad. */
+    STAY_NEAR,
+    RETURN
+  }
+
   private final HttpClient http;
   private final Gateways gateways;
   private final Checks checks;
@@ -65,28 +73,23 @@ final class Transport {
     return refused;
   }
 
-  Answer read(String path, String session, long viewer) {
-    Answer answer = send(path, List.of(), SESSION_HEADER, session, true).answer();
-    if (answer.status() == 409) {
-      refused.add(session, viewer, answer);
-    }
-    return answer;
+  Answer read(String path, String session) {
+    return send(path, List.of(), SESSION_HEADER, session, IfArchiveIsDown.TRY_ANYWHERE).answer();
   }
 
   /** Sends the first of the events, and as many more as fit. An empty header is left out. */
   Outcome writeFirst(List<Event> events, String header, String value) {
-    return writeFirst(events, header, value, true);
+    return writeFirst(events, header, value, IfArchiveIsDown.TRY_ANYWHERE);
   }
 
-  /** Unless it waits for the archive, an answer that {@link Answer#needsArchive} ends it too. */
-  Outcome writeFirst(List<Event> events, String header, String value, boolean waitsForArchive) {
+  Outcome writeFirst(List<Event> events, String header, String value, IfArchiveIsDown ifDown) {
     if (WriteSize.isOversized(events.get(0))) {
       return new Outcome(Answer.oversized(events.get(0).json().length), 1, 0);
     }
     int savedEarlier = 0;
     Outcome outcome;
     do {
-      outcome = send(EVENTS_PATH, events, header, value, waitsForArchive);
+      outcome = send(EVENTS_PATH, events, header, value, ifDown);
       savedEarlier += outcome.savedEarlier();
     } while (outcome.answer().status() == 413 && outcome.events() > 1);
     return new Outcome(outcome.answer(), outcome.events(), savedEarlier);
@@ -94,7 +97,7 @@ final class Transport {
 
   /** A GET, or a POST if there are events. */
   private Outcome send(
-      String path, List<Event> events, String header, String value, boolean waitsForArchive) {
+      String path, List<Event> events, String header, String value, IfArchiveIsDown ifDown) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -106,7 +109,7 @@ final class Transport {
       request.header("Content-Type", "application/x-ndjson");
     }
     try {
-      return retry(request, path, events, waitsForArchive);
+      return retry(request, path, events, ifDown);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UnavailableException("interrupted while waiting for a gateway");
@@ -114,7 +117,7 @@ final class Transport {
   }
 
   private Outcome retry(
-      HttpRequest.Builder request, String path, List<Event> events, boolean waitsForArchive)
+      HttpRequest.Builder request, String path, List<Event> events, IfArchiveIsDown ifDown)
       throws InterruptedException {
     boolean isRead = events.isEmpty();
     int savedEarlier = 0;
@@ -123,7 +126,6 @@ final class Transport {
       List<String> troubles = new ArrayList<>();
       long waitMillis = pause;
       int untrusted = 0;
-      Outcome needsArchive = null;
       checks.beginDue();
       Round round = new Round(gateways, checks, isRead ? Traffic.READS : Traffic.WRITES);
       for (URI gateway = round.next(); gateway != null; gateway = round.next()) {
@@ -131,7 +133,7 @@ final class Transport {
           List<Event> sent = events.subList(0, size.fitting(events));
           Attempt read = isRead ? get(gateway, request, path) : null;
           Answer answer = read != null ? read.await() : post(gateway, request, sent);
-          if (answer.isFinal()) {
+          if (answer.isFinal() || (ifDown == IfArchiveIsDown.RETURN && answer.needsArchive())) {
             gateways.answered(read != null ? read.gateway() : gateway);
             return new Outcome(answer, sent.size(), savedEarlier);
           }
@@ -141,9 +143,8 @@ final class Transport {
           if (answer.status() == 429) {
             break; // the cluster asks for less load, and another gateway would only add to it
           }
-          if (!waitsForArchive && answer.needsArchive()) {
-            needsArchive = new Outcome(answer, sent.size(), savedEarlier);
-            round.leaveSideOf(gateway);
+          if (ifDown == IfArchiveIsDown.STAY_NEAR && answer.needsArchive()) {
+            round.stayNear();
           }
           if (answer.isFromReadyGateway()) {
             gateways.answered(gateway);
@@ -164,9 +165,6 @@ final class Transport {
           troubles.add(gateway + ": no answer in " + attemptTimeout.toMillis() + " ms");
         }
         gateways.failed(gateway);
-      }
-      if (needsArchive != null) {
-        return needsArchive;
       }
       // Waiting does not mend a certificate, but one bad gateway must not hide the others.
       if (untrusted == round.size()) {

@@ -24,28 +24,23 @@ public final class Users implements Iterable<Users.Item> {
 
   private final Session session;
   private final String path;
-
-  /** The viewer that the path implies, if any. */
-  private final long owner;
-
   private final int pageSize;
 
-  Users(Session session, String path, long owner, int pageSize) {
+  Users(Session session, String path, int pageSize) {
     this.session = session;
     this.path = path;
-    this.owner = owner;
     this.pageSize = pageSize;
   }
 
   /** The same list in pages of 1 to 200 items. */
   public Users pageSize(int items) {
-    return new Users(session, path, owner, items);
+    return new Users(session, path, items);
   }
 
   /** The page at a cursor from {@link Page#next}, or the first page for null. */
   public Page page(@Nullable String cursor) {
     return session
-        .read(path, "limit=" + pageSize + Pages.parameter("cursor", cursor), owner)
+        .read(path, "limit=" + pageSize + Pages.parameter("cursor", cursor))
         .expect(Page.class);
   }
 

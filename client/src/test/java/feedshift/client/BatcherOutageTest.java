@@ -53,6 +53,27 @@ class BatcherOutageTest {
   }
 
   @Test
+  void itSendsNobodyToTheOtherDataCenter() throws Exception {
+    try (var near = new ScriptedGateway();
+        var far = new ScriptedGateway()) {
+      near.archived = OLD.toString();
+      near.refusedField = "";
+      Batcher batcher =
+          client(near).fallbacks(List.of(far.url())).retryFor(Duration.ZERO).build().batcher();
+      CompletableFuture<String> old;
+      CompletableFuture<String> beside;
+      synchronized (batcher) {
+        old = batcher.add(OLD);
+        beside = batcher.add(fresh(2));
+      }
+      batcher.close();
+      assertThat(far.seen).isEmpty();
+      assertThat(beside).isCompleted();
+      assertThatThrownBy(() -> old.getNow("")).hasMessageContaining("needs_archive");
+    }
+  }
+
+  @Test
   void itFailsAloneIfTheArchiveStaysDown() throws Exception {
     try (var gateway = new ScriptedGateway()) {
       gateway.archived = OLD.toString();

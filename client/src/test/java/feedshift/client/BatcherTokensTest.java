@@ -118,6 +118,79 @@ class BatcherTokensTest {
     }
   }
 
+  @Test
+  void aFriendsRefusalEndsOnlyTheFriendsLoss() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 200, 409, 409, 409)) {
+      Feedshift client = client(gateway);
+      Map<Long, String> tokens = new HashMap<>();
+      try (Batcher batcher = client.batcher()) {
+        saveTogether(batcher, tokens, 4);
+        String shared = tokens.get(1L);
+        assertRefused(() -> client.resume(shared).homeFeed(2).page(null));
+        client.noteLossHeard(1, shared);
+        assertRefused(() -> client.resume(shared).follows(3, 1));
+        assertRefused(() -> client.resume(shared).following(4).page(null));
+        gateway.chainFates = "lost";
+        assertThat(save(batcher, 1)).doesNotContain(shared);
+        gateway.chainFates = "continued";
+        for (long friend = 2; friend <= 4; friend++) {
+          assertThat(save(batcher, friend)).endsWith(shared);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRefusalOfABorrowedTokenDoesNotEndItsOwnersLoss() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 409, 409)) {
+      Feedshift client = client(gateway);
+      try (Batcher batcher = client.batcher()) {
+        String token = save(batcher, 1);
+        assertRefused(() -> client.resume(token).rating(7));
+        client.noteLossHeard(2, token);
+        assertRefused(() -> client.resume(token).viewer(3).rating(7));
+        gateway.chainFates = "lost";
+        assertThat(save(batcher, 1)).endsWith(token);
+      }
+    }
+  }
+
+  @Test
+  void aRefusalCountsAfterOtherCallsHaveRenewedTheToken() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 404, 200, 409)) {
+      Feedshift client = client(gateway);
+      try (Batcher batcher = client.batcher()) {
+        Session session = client.resume(save(batcher, 1));
+        assertThat(session.post(new PostId(5, 5))).isEmpty();
+        session.viewer(1).save(Event.of(1, 2, Instant.EPOCH).follow(8));
+        assertRefused(() -> client.resume(session.token()).homeFeed(1).page(null));
+        gateway.chainFates = "lost";
+        assertThat(save(batcher, 1)).isEqualTo("after-5");
+      }
+    }
+  }
+
+  @Test
+  void aRefusalOfAnotherSessionOrOfAnUnknownReaderEndsNothing() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 404, 409, 409)) {
+      Feedshift client = client(gateway);
+      try (Batcher batcher = client.batcher()) {
+        Session session = client.resume(save(batcher, 1));
+        assertThat(session.post(new PostId(5, 5))).isEmpty();
+        // Everyone who read at that moment has the same text.
+        assertRefused(() -> client.resume(session.token()).rating(7));
+        assertRefused(() -> client.resume("another").viewer(1).rating(7));
+        client.noteLossHeard(1, "stale");
+        gateway.chainFates = "lost";
+        assertThat(save(batcher, 1)).isEqualTo("after-5.after-1");
+      }
+    }
+  }
+
+  private static void assertRefused(ThrowingCallable read) {
+    assertThatThrownBy(read).isInstanceOf(RefusedException.class);
+  }
+
   /** The batcher's thread waits for its lock, so all that is added under it shares a request. */
   private static void saveTogether(Batcher batcher, Map<Long, String> tokens, int actors)
       throws Exception {

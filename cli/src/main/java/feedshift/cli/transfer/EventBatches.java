@@ -98,6 +98,9 @@ final class EventBatches implements Closeable {
   }
 
   private void fill(List<InputEvent> batch, OpenFile file) throws IOException {
+    int beforeSuspects = 0;
+    // Only whole events count, since a torn line can bare the digits of a string.
+    boolean looksRounded = false;
     try {
       for (long bytes = 0; !isFull(batch.size(), bytes); ) {
         InputEvent event = file.reader.next();
@@ -108,11 +111,16 @@ final class EventBatches implements Closeable {
         check.note(event);
         batch.add(event);
         bytes += event.json().length;
+        beforeSuspects += file.ids.hasSuspects() ? 0 : 1;
+        looksRounded = file.ids.lookRounded();
       }
     } catch (Failure flaw) {
       failure = flaw;
     }
-    file.ids.check();
+    if (looksRounded) {
+      batch.subList(beforeSuspects, batch.size()).clear();
+      failure = file.ids.refusal();
+    }
     if (totalBytes > 0 && open != null) {
       bytesRead = bytesOfEarlierFiles + file.in.position();
     }

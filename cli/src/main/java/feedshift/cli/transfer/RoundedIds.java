@@ -55,14 +55,19 @@ final class RoundedIds {
     }
   }
 
-  /** Fails if the numbers so far look rounded. */
-  void check() {
-    if (!areExact && bits >= ENOUGH_BITS) {
-      throw Failure.failed(
-          first
-              + ", which a float may have rounded, like every id of that size so far. Write ids as"
-              + " strings before jq or JavaScript reads them, or add --exact-ids if they are right");
-    }
+  boolean hasSuspects() {
+    return !suspects.isEmpty();
+  }
+
+  boolean lookRounded() {
+    return !areExact && bits >= ENOUGH_BITS;
+  }
+
+  Failure refusal() {
+    return Failure.failed(
+        first
+            + ", which a float may have rounded, like every id of that size so far. Write ids as"
+            + " strings before jq or JavaScript reads them, or add --exact-ids if they are right");
   }
 
   private static String nameBefore(byte[] event, int index) {

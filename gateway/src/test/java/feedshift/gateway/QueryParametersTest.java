@@ -31,6 +31,15 @@ class QueryParametersTest {
   }
 
   @Test
+  void everyRouteDescribesTheRefusalsThatComeBeforeItsHandler() {
+    for (var path : sim.get("/openapi.json").json().get("paths").properties()) {
+      var responses = path.getValue().findValue("responses");
+      assertThat(responses.has("421")).as(path.getKey()).isTrue();
+      assertThat(responses.has("403")).as(path.getKey()).isEqualTo(responses.has("401"));
+    }
+  }
+
+  @Test
   void everyDescribedRouteRefusesOne() {
     var paths = sim.get("/openapi.json").json().get("paths").properties();
 

@@ -5,6 +5,7 @@ import http.client
 import http.server
 import json
 import pathlib
+import re
 import ssl
 import subprocess
 import threading
@@ -59,8 +60,11 @@ class Gateway(http.server.ThreadingHTTPServer):
                 super().finish_request(secured, address)
 
 
-def proxy(bin, top, kind):
+def proxy(bin, top, kind, third=None):
+    """`third` is the port of one more gateway behind nginx."""
     text = pathlib.Path(shipped(bin, "deploy/nginx.conf" if kind == "nginx" else "deploy/haproxy.cfg")).read_text().replace("/etc/" + kind, top)
+    if third:
+        text = re.sub(r"(.*)10\.1\.0\.2:8400(.*\n)", r"\g<0>\g<1>127.0.0.1:%d\2" % third, text)
     for number, port in enumerate(GATEWAYS, 1):
         text = text.replace("10.1.0.%d:8400" % number, "127.0.0.1:%d" % port)
     if kind == "nginx":

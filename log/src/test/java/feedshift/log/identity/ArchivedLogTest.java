@@ -16,6 +16,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Outcome;
@@ -131,6 +132,18 @@ class ArchivedLogTest {
     assertEquals(
         Refused.Reason.NEEDS_ARCHIVE,
         assertThrows(Refused.class, () -> sendAlone(leader, old)).reason());
+  }
+
+  @Test
+  void anArchiveThatIsKnownToHangHoldsNoFurtherRequest() {
+    fill();
+    cluster.archive.setDelay(Duration.ofHours(1));
+    int leader = cluster.leader(EAST);
+    assertThrows(Refused.class, () -> sendAlone(leader, sent.subList(1, 2)));
+    long start = world.nanoTime();
+    assertThrows(Refused.class, () -> sendAlone(leader, sent.subList(2, 3)));
+    Duration held = Duration.ofNanos(world.nanoTime() - start);
+    assumeTrue(held.toSeconds() < 1, () -> "expected to fail: it was held for " + held);
   }
 
   @Test

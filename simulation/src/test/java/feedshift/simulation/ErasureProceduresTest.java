@@ -4,7 +4,6 @@ import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.simulation.Scenario.CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.DcApi;
 import feedshift.core.api.ErasureApi;
@@ -30,7 +29,6 @@ class ErasureProceduresTest {
     run.purgeAndSearch(EAST);
   }
 
-  /** An open bug: only the refilled side extends its purge. */
   @Test
   void theSurvivorsPurgeCoversWhatARefillBringsIt() {
     ErasureRun run = ErasureRun.start();
@@ -45,9 +43,8 @@ class ErasureProceduresTest {
     run.refillTheWest();
     run.seconds(3);
     Purges.await(run.cluster(), run.app(), EAST);
-    boolean isErased = Purges.search(run.cluster(), EAST).isEmpty();
-    assertThat(run.waiting(Scenario.CROWD)).isEqualTo(isErased ? 0 : 1);
-    assumeTrue(isErased, "expected to fail: the purge is done, and the east has the texts");
+    run.assertNoText(EAST);
+    assertThat(run.waiting(Scenario.CROWD)).isZero();
   }
 
   @Test

@@ -29,15 +29,14 @@ A reading by a model found two more gaps, and tests confirmed them.
 - The sums of a second move took any of a shard's agreeing digests. One old copy could so hide three tables although a current one stood beside it. They now take a current digest if one has come.
 - Old copies were replayed in the order of their seats, so a damaged one could serve through two replays of sound ones. The copy whose digest has the least support now goes first, as soon as its siblings are live.
 
-Three things are left.
+Since then, [the leniency lets no copy cut over](resumed-backfill-cuts-over-with-wrong-totals.md), and a source shard that has only old copies is replayed if the sums differ. Two things are left.
 
 - An old copy that differs is not barred. A bar covers the whole copy, so three copies with one wrong total would stop all of the shard's reads, which is the bug above.
-- A source shard that has only old copies is no witness for the three tables. The target's copies are then compared only with each other there. Waiting for the source's replay would keep a cluster on the store that it needs to leave.
 - A wrong total still waits for a verification that meets a newer copy. Only a replay can find it, so every cluster with `graph` would have to replay all of its shards unasked after an upgrade. That was weighed and not built, since only a restaurant id that was computed for the purpose makes such a total.
 
 ## Test
 
 `SecondMoveTest.oneCurrentSourceCopyIsEnoughToFindATargetsWrongTotals` and `ArbiterTest.theOldCopyWhoseTotalsDifferIsTheFirstToGo` cover the two gaps.
-`SecondMoveTest.aSourceShardWithOnlyOldCopiesFindsATargetsWrongTotals` and `ArbiterTest.oldTotalsAreMendedWithoutAVerification` are expected to fail.
+`ArbiterTest.oldTotalsAreMendedWithoutAVerification` is expected to fail.
 
 `ArbiterTest.copiesWithAnEarlierReleasesTotalsServeOnWhileEachIsReplayed` and `oldTotalsExcuseNoOtherDifference`, `SecondMoveTest.aSourceWithAnEarlierReleasesTotalsCanBeLeft`, `StepChecksumsTest`, `faults/one_post_from_before_the_upgrade_fails_every_reshard.py` and `faults/wrong_total_from_before_the_upgrade_bars_all_row_copies.py`.

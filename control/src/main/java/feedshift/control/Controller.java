@@ -72,7 +72,13 @@ final class Controller {
     Source(StoreKeeper keeper, StoreKeeper target) {
       this(
           keeper,
-          new SourceCopy(keeper.ledger, keeper.fleet, target.ledger, target.fleet),
+          new SourceCopy(
+              keeper.ledger,
+              keeper.fleet,
+              target.ledger,
+              target.fleet,
+              keeper.renewal(),
+              target.renewal()),
           new RebuildCheck(target.fleet.now()));
     }
   }

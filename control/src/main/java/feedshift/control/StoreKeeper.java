@@ -23,6 +23,7 @@ import feedshift.control.placement.Relocation;
 import feedshift.control.verify.FinalChecks;
 import feedshift.control.verify.RebuildCheck;
 import feedshift.control.verify.RecentMismatches;
+import feedshift.control.verify.Renewal;
 import feedshift.control.verify.Verifier;
 import feedshift.control.views.ViewKeeper;
 import feedshift.core.api.ControlApi;
@@ -105,6 +106,10 @@ final class StoreKeeper {
 
   void setUnawareGateways(String names) {
     move.setUnawareGateways(names);
+  }
+
+  Renewal renewal() {
+    return move.verifier().renewal();
   }
 
   long cutToShow() {

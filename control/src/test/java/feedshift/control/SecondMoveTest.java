@@ -5,7 +5,6 @@ import static feedshift.control.Layouts.ROW_B;
 import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.control.ledger.Checkpoint;
 import feedshift.control.ledger.Ledger;
@@ -80,14 +79,34 @@ class SecondMoveTest {
     assertThat(serving()).isZero();
   }
 
-  /** It is expected to fail, and is skipped while it does. */
   @Test
   void aSourceShardWithOnlyOldCopiesFindsATargetsWrongTotals() {
     SOURCE.forEach(node -> bench.store(node).giveOldTotals(3, 0));
     EVEN.forEach(node -> bench.store(node).spoilsTotals = true);
     bench.command(Action.START);
     bench.run(20_000);
-    assumeTrue(serving() == 0, "expected to fail: the wrong totals serve");
+    assertThat(serving()).isZero();
+    bench.runUntil(ShardState.FAILED);
+  }
+
+  @Test
+  void oldTargetCopiesWithWrongTotalsNeverServe() {
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    EVEN.forEach(node -> bench.store(node).giveOldTotals(2));
+    bench.command(Action.CUTOVER);
+    bench.runUntil(ShardState.FAILED);
+    assertThat(serving()).isZero();
+  }
+
+  @Test
+  void theSourceIsKeptUntilTheTargetsTotalsAddUpToIt() {
+    move();
+    EVEN.forEach(node -> bench.store(node).giveOldTotals(2));
+    bench.command(Action.VERIFY);
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    assertThat(EVEN).noneMatch(node -> bench.store(node).hasOldTotals(2));
   }
 
   @ParameterizedTest

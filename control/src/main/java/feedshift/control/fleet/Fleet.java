@@ -344,6 +344,10 @@ public final class Fleet {
     hasViews = hasAny;
   }
 
+  public boolean hasViews() {
+    return hasViews;
+  }
+
   /** The copies for whose views neither their node's word nor a verification speaks. */
   public long mayLackViews(int shard) {
     return where(

@@ -3,6 +3,7 @@ package feedshift.control.move;
 import feedshift.control.fleet.Fleet;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.StoreLedger;
+import feedshift.control.verify.Renewal;
 import feedshift.control.verify.StoreDigests;
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.StoreReport;
@@ -24,12 +25,19 @@ public final class SourceCopy {
   private final Fleet targetFleet;
   private final StoreDigests digests;
 
-  public SourceCopy(StoreLedger source, Fleet sourceFleet, StoreLedger target, Fleet targetFleet) {
+  public SourceCopy(
+      StoreLedger source,
+      Fleet sourceFleet,
+      StoreLedger target,
+      Fleet targetFleet,
+      Renewal sourceRenewal,
+      Renewal targetRenewal) {
     this.source = source;
     this.sourceFleet = sourceFleet;
     this.target = target;
     this.targetFleet = targetFleet;
-    digests = new StoreDigests(source, sourceFleet, target, targetFleet);
+    digests =
+        new StoreDigests(source, sourceFleet, target, targetFleet, sourceRenewal, targetRenewal);
   }
 
   /** Whether the source is to have its copies, given the target's shards. */

@@ -19,8 +19,14 @@ final class Revisions {
   private final List<CopyReport> all;
 
   Revisions(Collection<CopyReport> reports) {
+    this(reports, false);
+  }
+
+  /** A strict one excuses nothing, once the digests {@linkplain #haveOneForm have one form}. */
+  Revisions(Collection<CopyReport> reports, boolean isStrict) {
     all = List.copyOf(reports);
-    current = all.stream().filter(Revisions::isCurrent).toList();
+    current =
+        isStrict && haveOneForm(all) ? all : all.stream().filter(Revisions::isCurrent).toList();
     revised =
         all.stream()
             .map(CopyReport::revision)
@@ -33,6 +39,11 @@ final class Revisions {
 
   static boolean isCurrent(CopyReport report) {
     return report.revision() != null && report.revision().isCurrent();
+  }
+
+  /** False while a node of an earlier release takes part, which may hash equal rows otherwise. */
+  static boolean haveOneForm(Collection<CopyReport> reports) {
+    return reports.stream().allMatch(report -> report.revision() != null);
   }
 
   /** The buckets in which a sum of all the digests means nothing. */

@@ -35,10 +35,15 @@ final class StoreSums {
   private final Map<Integer, CopyReport> ofSecond = new HashMap<>();
   private long cut;
   private boolean isMissed;
+  private boolean hasExcused;
   private long @Nullable [] excess;
 
-  /** Collects the digests that have been reported at a cut, which is 0 between comparisons. */
-  void follow(long wantedCut, Speakers first, Speakers second) {
+  /**
+   * Collects the digests that have been reported at a cut, which is 0 between comparisons.
+   *
+   * @param excusesSecond whether {@link Revisions} excuses the second store's old copies too
+   */
+  void follow(long wantedCut, Speakers first, Speakers second, boolean excusesSecond) {
     if (wantedCut != cut) {
       cut = wantedCut;
       ofFirst.clear();
@@ -52,8 +57,35 @@ final class StoreSums {
     collect(first, ofFirst);
     collect(second, ofSecond);
     if (ofFirst.size() == first.shards && ofSecond.size() == second.shards) {
-      excess = subtract(ofFirst.values(), ofSecond.values());
+      List<CopyReport> all =
+          Stream.concat(ofFirst.values().stream(), ofSecond.values().stream()).toList();
+      boolean isStrict = !excusesSecond && ofFirst.values().stream().allMatch(Revisions::isCurrent);
+      long[] exact = subtract(ofFirst.values(), ofSecond.values());
+      long[] sure = exact.clone();
+      new Revisions(all, isStrict).unsureBuckets().forEach(bucket -> sure[bucket] = 0);
+      hasExcused = Revisions.haveOneForm(all) && isZero(sure) && !isZero(exact);
+      excess = sure;
     }
+  }
+
+  private static boolean isZero(long[] differences) {
+    return Arrays.stream(differences).allMatch(difference -> difference == 0);
+  }
+
+  /** The first store's shards whose old digests are all that excuses a complete sum. */
+  List<Integer> excusingFirst() {
+    return excusing(ofFirst);
+  }
+
+  List<Integer> excusingSecond() {
+    return excusing(ofSecond);
+  }
+
+  private List<Integer> excusing(Map<Integer, CopyReport> reports) {
+    return reports.entrySet().stream()
+        .filter(each -> hasExcused && !Revisions.isCurrent(each.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   long cut() {
@@ -69,7 +101,7 @@ final class StoreSums {
   }
 
   boolean addUp() {
-    return excess != null && Arrays.stream(excess).allMatch(difference -> difference == 0);
+    return excess != null && isZero(excess);
   }
 
   /** The first store's total less the second's, once both are known. */
@@ -125,14 +157,16 @@ final class StoreSums {
 
   /** Tables that not every shard has yet are at a digest's end, and are left out. */
   private static long[] subtract(Collection<CopyReport> added, Collection<CopyReport> taken) {
-    List<CopyReport> all = Stream.concat(added.stream(), taken.stream()).toList();
-    int buckets = all.stream().mapToInt(it -> it.digest().length).min().orElse(0);
+    int buckets =
+        Stream.concat(added.stream(), taken.stream())
+            .mapToInt(it -> it.digest().length)
+            .min()
+            .orElse(0);
     long[] difference = new long[buckets];
     Arrays.setAll(
         difference,
         bucket ->
             RestaurantTag.decidesBucket(bucket) ? 0 : sum(added, bucket) - sum(taken, bucket));
-    new Revisions(all).unsureBuckets().forEach(bucket -> difference[bucket] = 0);
     return difference;
   }
 

@@ -29,6 +29,7 @@ final class SavedFetch {
    * @param from where the copies stood
    * @param sources for each partition, a bit for each log replica that was read
    * @param leastFreeBytes with less than this free, others have filled the disk
+   * @param isCurrent as in a {@code Mark}. Releases up to 0.9.2 lack it, and skip it
    */
   record State(
       long[] from,
@@ -36,7 +37,8 @@ final class SavedFetch {
       byte[] sources,
       long leastFreeBytes,
       ScratchFile.Blocks headers,
-      List<Part> parts) {}
+      List<Part> parts,
+      boolean isCurrent) {}
 
   /** One shard's changes, for the copy whose {@code Mark} has this owner. */
   record Part(int shard, long owner, ScratchFile.Blocks blocks) {}
@@ -45,7 +47,7 @@ final class SavedFetch {
 
   private static final Logger LOG = LoggerFactory.getLogger(SavedFetch.class);
   private static final int VERSION = 1;
-  private static final Codec<State> CODEC = Codec.of(State.class);
+  private static final Codec<State> CODEC = Codec.of(State.class).paddedWithZeros(1);
 
   /** The step that uses it. Only the loop reads and sets this and the next. */
   @Nullable Step step;

@@ -56,10 +56,14 @@ final class StepChecksums {
     return new State(reached.clone(), atStart.clone(), atEnd.clone());
   }
 
+  /** Whether all changes so far were derived by today's rules. */
+  synchronized boolean isCurrent() {
+    return isCurrent;
+  }
+
   /** Goes on from where an earlier step with the same start had got to. */
-  synchronized void restore(State state) {
-    // A saved fetch does not say which release derived it.
-    isCurrent = false;
+  synchronized void restore(State state, boolean wasCurrent) {
+    isCurrent = wasCurrent;
     for (int stream = 0; stream < reached.length; stream++) {
       hasMoved[stream] = state.reached[stream] != reached[stream];
       reached[stream] = state.reached[stream];

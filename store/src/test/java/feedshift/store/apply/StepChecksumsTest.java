@@ -41,6 +41,16 @@ class StepChecksumsTest {
     assertThat(Mark.decode(Arrays.copyOf(mark, mark.length - 1), layout).isCurrent()).isFalse();
   }
 
+  @Test
+  void aResumedFetchIsAsCurrentAsItWasWhenSaved() {
+    StepChecksums resumed = new StepChecksums(layout, new long[2]);
+    resumed.restore(resumed.state(), true);
+    assertThat(Mark.decode(resumed.markAfter(copy), layout).isCurrent()).isTrue();
+
+    resumed.restore(resumed.state(), false);
+    assertThat(Mark.decode(resumed.markAfter(copy), layout).isCurrent()).isFalse();
+  }
+
   private void step(long to, boolean isCurrent) {
     var unknown = new LogApi.Checksums(0, 0);
     var ends = new LogApi.Ends(unknown, unknown, isCurrent);

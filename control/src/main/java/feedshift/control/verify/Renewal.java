@@ -81,7 +81,9 @@ public final class Renewal {
       compared |= 1L << each.getKey();
       contradicted |= isContradicted(each.getValue(), digests.values()) ? 1L << each.getKey() : 0;
     }
-    Shard next = judged.with(judged.check().withVerified(judged.check().verified() & Shard.recorded(compared)));
+    Shard next =
+        judged.with(
+            judged.check().withVerified(judged.check().verified() & Shard.recorded(compared)));
     long newcomers = contradicted & Shard.ROWS & ~before.readable();
     return newcomers == 0 || newcomers == (compared & Shard.ROWS)
         ? next

@@ -104,7 +104,8 @@ class RenewalTest {
     bench.store(LIST).spoilsTotals = true;
     bench.command(Action.ROLLBACK);
     bench.run(20_000);
-    assumeTrue(bench.ledger.shard(SHARD).isOnRowStore(), "expected to fail: the wrong totals serve");
+    assumeTrue(
+        bench.ledger.shard(SHARD).isOnRowStore(), "expected to fail: the wrong totals serve");
   }
 
   private List<Integer> serving() {

@@ -75,7 +75,12 @@ def body(bin):
             time.sleep(0.02)
         state = shards(c)[shard]["state"]
         return not wrong_at and state == "failed", "after verify %s, after cutover %s; totals of a five-star review: %s, wrong for %.1f s; mismatches: %s" % (
-            verified["state"], state, dict(seen), wrong_at[-1] - wrong_at[0] if wrong_at else 0, sorted(mismatches - {""}))
+            verified["state"],
+            state,
+            dict(seen),
+            wrong_at[-1] - wrong_at[0] if wrong_at else 0,
+            sorted(mismatches - {""}),
+        )
 
 
 main(body)

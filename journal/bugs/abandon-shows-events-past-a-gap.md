@@ -40,4 +40,4 @@ Only the operator knows whether the disks will return, so a way to keep the orde
 
 ## Test
 
-`faults/abandon_shows_events_out_of_their_order.py`, which is expected to fail.
+`faults/abandon_shows_events_out_of_their_order.py` and `CutPlannerTest.anAbandonedSidesEventWaitsForAnEarlierOne`, which are expected to fail.

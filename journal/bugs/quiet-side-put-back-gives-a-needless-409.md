@@ -25,6 +25,10 @@ Such a session still gets one needless 409. To end that, tokens would need a new
 I first inferred "no restart since the copy" from the lengths that the home's eras had kept. That passed in simulation and failed the script, since lengths cannot tell an earlier restart of a quiet partition from a later restore.
 An era now names the other side's newest era that was on record, in one more number that older releases pass on unread.
 
+For 0.9.3, a design with no new version was worked out by reading, and not built. A gateway would stamp mirrored positions with their home's era, which control records before a cut takes those events.
+But the list that gateways get may end in a stand-in era, which they cannot tell from a real one, and a stamp with it would give a needless 409 of its own. A stamp of the other side also makes a session wait for news of that side's restarts, and marks a batcher's chain as that side's.
+That would touch every session, to spare a few of them one 409.
+
 While the west cannot fetch those events again, the session now gets 503 there, as in any partition.
 
 ## Test

@@ -20,4 +20,4 @@ The history checker had excused too much after a lone refill. It now excuses a 4
 
 ## Test
 
-`SessionOfLoneRefillTest`, and `CheckerTest` for the checker. Both seeds pass on 0.9.2 with only this change.
+`SessionOfLoneRefillTest`, and `CheckerTest` for the checker. Both seeds pass on 0.9.2 with only these two changes.

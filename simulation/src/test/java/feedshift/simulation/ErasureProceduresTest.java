@@ -30,6 +30,24 @@ class ErasureProceduresTest {
   }
 
   @Test
+  void theSurvivorsPurgeCoversWhatARefillBringsIt() {
+    ErasureRun run = ErasureRun.start();
+    run.seconds(3);
+    run.cluster().cutLink();
+    run.post(WEST);
+    run.abandonTheWest();
+    run.delete(EAST);
+    Purges.purge(run.cluster(), run.app(), EAST);
+
+    run.world().heal();
+    run.refillTheWest();
+    run.seconds(3);
+    Purges.await(run.cluster(), run.app(), EAST);
+    run.assertNoText(EAST);
+    assertThat(run.waiting(Scenario.CROWD)).isZero();
+  }
+
+  @Test
   void listNodesMayBeStoppedOnceTheyHoldNothing() {
     ErasureRun run = ErasureRun.start();
     run.post(EAST);

@@ -194,3 +194,46 @@ A model that wrote none of these changes judged each changed or removed line by 
 | control's `Bench`, `FakeStore` and `SimCluster`, `FakeCluster`, `SimulatedGateway`, `JsonBenchmark`, `ModelCluster`, `OpenApi` | fixtures follow new fields and calls, or are opened to new tests | as strict. No assertion changed |
 | `LostListNodeTest` | a comment | as strict |
 | `faults/open.txt` | loses six scripts, which must now pass, and gains six new ones | stricter. No script that had to pass in 0.9.1 is now expected to fail |
+
+## Release 0.9.3
+
+These verdicts are a second reader's, a model that wrote none of the changes. It read them from f2695522 up to ef9ddda3, and ran only the script for nginx.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `InputFilesTest`, the cut gzip file | requires only the whole members before the cut, where it required every whole line | **weaker, and not justified.** It ends [a garbled event](bugs/torn-gzip-piece-saves-a-garbled-event.md), but drops a salvage that the manual promised. The old case should return, beside the new one for bytes after a cut |
+| `ShortTextsTest` | an upgraded cluster must erase the short text, where it had to keep its purge from being `done` | stricter on the outcome, and justified. But **two checks are gone:** that the status tells of a text that has to stay, and that other users' texts go meanwhile. A text still has to stay while a log node is old or away. No test has that state, and [the second check no longer holds in it](#the-erased-form-of-old-short-texts) |
+| `batcher.test.js`, a loss is in an actor's tokens | calls `noteLossHeard` for user 2 before user 1's refused read, and no longer after it | **weaker.** In the old order, user 1 now gets a second 409, although the guide says that their home feed needs no further call. That is justified, since the client cannot tell that order from [one that hid a loss](bugs/friends-409-hides-a-batchers-loss.md). A new case requires that 409 |
+| control's `Bench.checkNeededCopiesAreKept` | a failed shard may lack its disputed list copy until that is a holder again | **weaker,** and justified, since [that copy must stop answering](bugs/wrong-list-copy-serves-on.md). The excuse is wider than the fix: it has no time limit, and holds if a row copy agrees or for a second replay. Only `ServingListCopyTest` checks those three |
+| `shipped_nginx_counts_new_events_as_duplicates` | a real cluster with two log nodes down replaces the stand-in gateways | as strict, and justified, since the fix is partly in the gateway. The receipts must still add up to the new events. It passes now, and fails on 0.9.2 with 26 saved of 50. The old script would still fail, and so would a gateway of 0.9.2 behind the new file |
+| `clients_count_new_events_as_duplicates` | starts over on two cores and then on one, if no write got 429 half way | as strict, and justified. It repeats only a run that missed its trigger. A wrong count fails at once, and three misses are no pass |
+| `SidesStory`, `Disks` | old disks come only from copies that hold that side, so some seeds with a join draw another copy | as strict, and justified. A copy from before the join put nothing back, and the story then took stale disks for the newest |
+| `SidesStory`, `SideCommands` | an abandoned side must stay so even if its refill was not yet accepted. `abandon` also calls off refills | stricter |
+| `ShrinkerTest` | reads the sizes through the shrinker's own descriptor | as strict, with the same four sizes. It is justified, since the test's own reader would now keep the file whole |
+| `StoreCopiesTest` | its tied call is the one for own writes, in place of the one for the cut | as strict, with the same bounds. The cut's tie is left to `ReadPathTest`, whose frozen log node is a control node too |
+| `ChosenMarksTest` | is no longer expected to fail, and goes through a cursor | stricter. It also states that marks without a salt still collide, as in a rolling upgrade. `RefreshTest` shows that gateways draw one |
+| the checker's `Losses` | a lone refill excuses only tokens from before its end, and a session only until its first 409 there | stricter. Whatever it excuses now, it excused before |
+| `ReadPathTest`, `WriteFlowTest` | a frozen log replica may slow no page, where it could slow four. Dear posts get 3,700 to 4,200 ms and dear follows 3,700 to 4,600, where they got from 3,000 to 4,200 and 5,000 | stricter. The follows' bound of 4,200 ms is a new case that is expected to fail |
+| `StaleRefillTest` | its two expected failures must now pass, with more cases and checks | stricter |
+| `TwoSides`, `FakeStore`, `TestGroup`, `SimObjectStore`, `stand_in_gateways_lib` and all other changed tests | gain cases, or follow new fields and calls | as strict. The old cases keep their steps, seeds and assertions |
+
+### The erased form of old short texts
+
+The second reader finds [this form](bugs/purge-leaves-a-short-text.md) **within the contract, though it keeps nothing secret.** The text's bytes are overwritten, and what stays follows from the hash and the CRC that every erased event keeps.
+So it tells no more than the other forms do. But the journal's first objection is true in practice: `TinyText` itself works the exact text out in about a millisecond, and the CRC alone gives a text of up to 4 bytes.
+The contract lets "a hash" stay, and does not name the CRC, which makes any search 2^32 times shorter.
+
+`docs/erasure.md` admits that such a text is found in under a second, and `done` is true in that sense. A pass of 0.9.2 that left a text no longer counts. Two statements on that page are not quite so:
+
+- **"The other nodes erase meanwhile" has a second exception.** A replica first asks whether it may write this form when it meets such a text, and all of the partition's replicas in both data centers must then answer with 0.9.3.
+  If one is old or away, the pass stops there, and later texts of any length stay too, with no deadline. Release 0.9.2 went on. The purge rightly stays `running` and says why, but the contract's 8 days can be missed on healthy nodes. This was read in the code, and not run.
+- The checksum does not stay "since the cluster must still tell a resend from other content". It stays so that replicas can erase in place. With it, any text of 8 bytes takes only 2^32 guesses, however many values it could have.
+
+### A falling backlog as gain
+
+The second reader finds [that fix of 0.9.2](bugs/catch-up-after-a-flood-is-taken-for-too-slow.md) **within the rule on freshness, on the wider of two readings.** The rule does not say in what a catch-up must gain half a second each second.
+The new measure asks that the backlog shrinks each second by half a second of the partition's writes. Both measures end the catch-up within twice the partition's length and 9 s.
+A standstill of 3 s still gives 503, and answers carry `Feedshift-Behind` throughout.
+
+If gain means the age of what is shown, the fix is outside the rule. In one case of `CatchUpTest`, that age grows from 60 to 120 s while the side serves.
+So the fix eased the criterion, and made nothing faster. `docs/guarantees.md` states both measures, but the README and the contract do not.

@@ -15,7 +15,7 @@ A member's checksum comes at its end, after the events have been sent.
 ## Fix
 
 The import reads gzip data through once before it sends any, and stops at the first damaged member.
-At first a file that looked only cut short still gave its whole lines, but [that could garble an event too](torn-gzip-piece-saves-a-garbled-event.md).
+A file that [looks only cut short](torn-gzip-piece-saves-a-garbled-event.md) still gives its whole lines.
 
 The cost is one more decompression, and a temporary copy of gzip data from a pipe. The sound lines of a damaged member are saved only if the operator unpacks it.
 

@@ -14,11 +14,12 @@ The decoder takes the next piece's bytes for the rest of the torn block, and the
 
 ## Fix
 
-Only a member that matches its checksum gives events. One that ends early is refused like a damaged one, and the error says how to unpack it.
+`GzipEnding` looks for whatever people put after a torn file: the header of another gzip piece, plain text, a line end of two bytes, and zeros. It also looks for the size of a member whose end the decoder has missed.
+An unfinished member with any of these is refused like a damaged one, and the error says how to unpack it. By estimate, one true cut in 2,000 is refused too.
 
-Looking for a whole member inside the unfinished one was not taken. It would miss a next piece that is plain text, a few zeros, a line end, and a flipped bit before a true cut. Nothing but the checksum tells any of those from a plain cut.
+The first fix refused every member without a checksum. That was taken back before the release, since it broke the promise that `--partial` saves every event before a torn line.
 
-The cost is that `--partial` no longer saves the lines of a gzip member that is only cut short. The operator unpacks it first.
+While that promise holds, a flipped bit before a true cut, or a few arbitrary bytes after it, cannot be caught: the result is also the true beginning of another sound file.
 
 ## Test
 

@@ -216,13 +216,12 @@ class InputFilesTest {
   }
 
   @Test
-  void aCutGzipFileGivesOutItsWholeMembersAndSaysHowToGetTheRest() throws IOException {
-    byte[] whole = join(gzip((B + "\n").repeat(100)), gzip(B + "\n"));
+  void everyWholeLineOfACutGzipFileIsGivenOut() throws IOException {
+    byte[] whole = gzip((B + "\n").repeat(100));
     Path file = Files.write(temp.resolve("cut"), Arrays.copyOf(whole, whole.length - 9));
     try (EventBatches batches = new EventBatches(List.of(file), false)) {
       assertThat(batches.next()).hasSize(100);
-      assertThatThrownBy(batches::next)
-          .hasMessageContainingAll("line 101", "cut short", "gunzip -c");
+      assertThatThrownBy(batches::next).hasMessageContaining("cut short");
     }
   }
 

@@ -1,0 +1,72 @@
+package feedshift.cli.transfer;
+
+import java.io.OutputStream;
+import java.util.stream.IntStream;
+
+/**
+ * Watches gzip data go by, to tell a file that is only cut short from one in which something
+ * follows the cut. The decoder runs out of input in both.
+ */
+final class GzipEnding extends OutputStream {
+  /** How far damage near the end may change a member's decompressed size. */
+  private static final int MOST_DRIFT = 1 << 16;
+
+  /** A decoder that reads more foreign bytes than these meets an error by itself. */
+  private static final int MOST_FOREIGN_BYTES = 1 << 20;
+
+  private static final int LAST_SYSTEM = 19;
+  private static final int UNKNOWN_SYSTEM = 255;
+
+  /** The last eight bytes, with the newest on top, and the two before them. */
+  private long last;
+
+  private char beforeLast;
+
+  private long headers;
+  private long sinceHeader;
+
+  @Override
+  public void write(int next) {
+    beforeLast = (char) (beforeLast >>> Byte.SIZE | byteAt(0) << Byte.SIZE);
+    last = last >>> Byte.SIZE | (long) next << (Long.SIZE - Byte.SIZE);
+    sinceHeader++;
+    if (endsWithAHeader()) {
+      headers++;
+      sinceHeader = 0;
+    }
+  }
+
+  /**
+   * Whether nothing suggests that bytes follow the cut: no further piece, gzipped or plain, none of
+   * the zeros that a power loss leaves, and no size of a member whose end the decoder has missed.
+   */
+  boolean isOnlyCut(long wholeMembers, long decompressedSince) {
+    boolean hasAnotherPiece = headers > wholeMembers + 1 && sinceHeader < MOST_FOREIGN_BYTES;
+    boolean endsWithZeros = byteAt(6) == 0 && byteAt(7) == 0;
+    long drift = Math.abs((long) ((int) (last >>> Integer.SIZE) - (int) decompressedSince));
+    return !hasAnotherPiece
+        && !endsWithText()
+        && !endsWithZeros
+        && drift > Math.min(MOST_DRIFT, 4 * decompressedSince);
+  }
+
+  /** The ten bytes of RFC 1952: the magic, deflate, flags, a time, the level and the system. */
+  private boolean endsWithAHeader() {
+    return beforeLast == 0x8b1f
+        && byteAt(0) == 8
+        && byteAt(1) < 32
+        && byteAt(6) <= 4
+        && (byteAt(7) <= LAST_SYSTEM || byteAt(7) == UNKNOWN_SYSTEM);
+  }
+
+  private boolean endsWithText() {
+    return (byteAt(6) == '\r' && byteAt(7) == '\n')
+        || IntStream.range(0, Long.BYTES)
+            .map(this::byteAt)
+            .allMatch(value -> value == '\n' || (value >= ' ' && value <= '~'));
+  }
+
+  private int byteAt(int index) {
+    return (int) (last >>> (index * Byte.SIZE)) & 0xff;
+  }
+}

@@ -53,4 +53,8 @@ public interface Room {
 
   /** Lets idle copies give memory back. */
   default void settle(Runnable onDone) {}
+
+  default boolean isSettling() {
+    return false;
+  }
 }

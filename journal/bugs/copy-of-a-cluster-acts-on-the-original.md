@@ -38,7 +38,7 @@ Two other designs were dropped. New keys for erased objects would need the old o
 
 **Still open, and no fix is possible while erasure overwrites:** a copy with the same disk images and host names, while the original has not run since. Every node then sees exactly what it sees in a restart, after which a purge must empty the archive. The original's return is exactly a restore of both sides.
 Only an encrypted archive with its keys on the nodes' disks would end that, and it could never free an object. The same holds for one side: if only the original's east has run since, and the copy's west has an image of its archive, the copy is a restored east.
-A stopped original of a release before 0.9.2 has left no stamp and no host, so any image of its disks passes for it.
+A stopped original of a release before 0.9.2 has left no stamp and no host, so any image of its disks passes for it. So do folders that were all made before its last probes.
 
 ## Test
 

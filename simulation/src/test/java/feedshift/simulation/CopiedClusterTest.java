@@ -5,6 +5,7 @@ import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.archive.Archive;
@@ -110,12 +111,57 @@ class CopiedClusterTest {
   void anUpgradedClusterClaimsItsArchiveByItself() {
     run.postIntoTheArchive();
     assertThat(purgeIn(stopAsAnEarlierRelease(), 3)).contains("erasing").doesNotContain("claim");
-    int[] nodes = run.cluster().all();
-    Arrays.stream(nodes).forEach(run.world()::pause);
-    run.seconds(75);
-    Arrays.stream(nodes).forEach(run.world()::resume);
+    skip(75, run.cluster().all());
     Purges.await(run.cluster(), run.app(), EAST);
     run.assertNoText(EAST);
+  }
+
+  @Test
+  void oneNodeThatFindsItselfACopyKeepsItsPeersFromClaiming() {
+    run.restartOn(stopAsAnEarlierRelease());
+    probeAsAnEarlierRelease(run.cluster().nodes(EAST, Role.LOG)[2]);
+    run.seconds(2);
+    skip(75, run.cluster().all());
+    run.seconds(8);
+    assertThat(claimsOf(EAST)).isZero();
+
+    deleteFromArchive("claims-of-east");
+    run.seconds(4);
+    assertThat(claimsOf(EAST)).isEqualTo(3);
+  }
+
+  @Test
+  void aCopyClaimsNothingWhileANodeThatItLacksRunsInTheOriginal() {
+    run.restartOn(stopAsAnEarlierRelease());
+    int lacking = run.cluster().nodes(EAST, Role.LOG)[2];
+    run.cluster().kill(lacking);
+    int[] running = Arrays.stream(run.cluster().all()).filter(it -> it != lacking).toArray();
+    run.seconds(4);
+    probeAsAnEarlierRelease(lacking);
+    run.seconds(3);
+    skip(50, running);
+    probeAsAnEarlierRelease(lacking);
+    run.seconds(3);
+    skip(30, running);
+    run.seconds(10);
+    assertThat(claimsOf(EAST)).isZero();
+
+    skip(75, running);
+    run.seconds(10);
+    assertThat(claimsOf(EAST)).isEqualTo(2);
+  }
+
+  @Test
+  void aSideThatIsRefilledOnNewDisksAfterTheUpgradeClaimsByTheOthersWord() {
+    run.seconds(2);
+    run.cluster().kill(run.cluster().nodes(WEST));
+    probeAsAnEarlierRelease(run.cluster().nodes(WEST, Role.LOG));
+    deleteFromArchive("claims-of-west");
+    Arrays.stream(run.cluster().nodes(WEST)).forEach(node -> run.world().disk(node).wipe());
+    skip(75, run.cluster().nodes(EAST));
+    run.refillTheWest();
+    run.seconds(3);
+    assertThat(claimsOf(WEST)).isEqualTo(3);
   }
 
   @Test
@@ -192,10 +238,27 @@ class CopiedClusterTest {
     return run.snapshots();
   }
 
+  /** Paused nodes let the time pass at no cost. */
+  private void skip(int seconds, int[] nodes) {
+    Arrays.stream(nodes).forEach(run.world()::pause);
+    run.seconds(seconds);
+    Arrays.stream(nodes).forEach(run.world()::resume);
+  }
+
+  private long claimsOf(Dc dc) {
+    return run.cluster().archive.keys().stream()
+        .filter(key -> key.matches(".*/claims-of-" + dc + "/[^.]*"))
+        .count();
+  }
+
   private void probeAsAnEarlierRelease() {
+    probeAsAnEarlierRelease(run.cluster().nodes(EAST, Role.LOG));
+  }
+
+  private void probeAsAnEarlierRelease(int... nodes) {
     String cluster = run.cluster().archive.keys().getFirst().replaceAll("/.*", "/");
-    for (int node : run.cluster().nodes(EAST, Role.LOG)) {
-      Host host = run.world().host(node);
+    Host host = run.world().host(run.cluster().nodes(EAST, Role.LOG)[0]);
+    for (int node : nodes) {
       Archive archive =
           new Archive(
               new SimWorld(1).host(0),

@@ -3,6 +3,7 @@ package feedshift.log.archive;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
+import feedshift.log.partition.Partition;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
@@ -18,7 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +51,10 @@ public final class ClaimKeeper {
    */
   public record Saved(long stamp, List<Run> runs) {}
 
-  private record Owner(boolean isAbroad, long founding, List<Run> runs) {}
+  private record Owner(int node, boolean isAbroad, long founding, List<Run> runs) {}
+
+  /** The owners in both data centers, and all log nodes at home that have answered. */
+  private record Answers(List<Owner> owners, Set<Integer> atHome) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ClaimKeeper.class);
   private static final String FOLDER = "archive-claim";
@@ -56,10 +63,11 @@ public final class ClaimKeeper {
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final int WITNESSES = 2;
 
-  // The endings of a node's three objects among the claims.
+  // The endings of a node's objects among the claims.
   private static final String CLAIM = "";
   private static final String ABROAD = ".abroad";
   private static final String REFUSED = ".refused";
+  private static final String UNPROVEN = ".unproven";
 
   /** Nodes that start together need a moment to read their own claims. */
   private static final int SILENT_ROUNDS = 3;
@@ -70,6 +78,10 @@ public final class ClaimKeeper {
   private final Archive archive;
   private final Loop loop;
   private final EarlierOwner earlierOwner;
+
+  /** Whether the node started with a log. A new disk without one is no sign of a copy. */
+  private final boolean hadLog;
+
   private volatile Saved saved;
   private volatile long runId;
   private volatile long founding = Long.MAX_VALUE;
@@ -82,6 +94,10 @@ public final class ClaimKeeper {
     home = layout.node(host.node()).dc();
     loop = host.newLoop("archive-claim");
     earlierOwner = new EarlierOwner(host, layout, archive);
+    hadLog =
+        IntStream.range(0, layout.partitions())
+            .mapToObj(Partition::folderName)
+            .anyMatch(host.disk().list()::contains);
     saved = readSaved();
   }
 
@@ -112,7 +128,7 @@ public final class ClaimKeeper {
         CompletableFuture.supplyAsync(this::look, archive.threads())
             .thenComposeAsync(
                 found ->
-                    owners().thenApplyAsync(owners -> settle(found, owners), archive.threads()),
+                    askAll().thenApplyAsync(answers -> settle(found, answers), archive.threads()),
                 loop)
             .whenCompleteAsync(this::endRound, loop);
   }
@@ -200,38 +216,44 @@ public final class ClaimKeeper {
     return run == null ? List.of() : List.of(new Run(run[0], run[1]));
   }
 
-  private CompletableFuture<List<Owner>> owners() {
-    List<Owner> owners = new ArrayList<>();
-    CompletableFuture<?>[] answers =
+  private CompletableFuture<Answers> askAll() {
+    Answers answers = new Answers(new ArrayList<>(), new TreeSet<>());
+    CompletableFuture<?>[] calls =
         Arrays.stream(Dc.values())
             .flatMapToInt(dc -> Arrays.stream(layout.nodes(dc, Role.LOG)))
             .filter(node -> node != host.node())
-            .mapToObj(node -> ask(node, owners))
+            .mapToObj(node -> ask(node, answers))
             .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(answers).thenApply(_ -> owners);
+    return CompletableFuture.allOf(calls).thenApply(_ -> answers);
   }
 
-  private CompletableFuture<Boolean> ask(int node, List<Owner> owners) {
-    CompletableFuture<Boolean> isOwner = new CompletableFuture<>();
+  private CompletableFuture<Boolean> ask(int node, Answers answers) {
+    CompletableFuture<Boolean> call = new CompletableFuture<>();
     boolean isAbroad = layout.node(node).dc() != home;
     loop.call(
         node,
         ASK,
         Method.NONE,
         RETRY,
-        it ->
-            isOwner.complete(
-                it.isOwner() && owners.add(new Owner(isAbroad, it.founding(), it.runs()))),
-        _ -> isOwner.complete(false));
-    return isOwner;
+        it -> {
+          if (it.isOwner()) {
+            answers.owners().add(new Owner(node, isAbroad, it.founding(), it.runs()));
+          }
+          call.complete(!isAbroad && answers.atHome().add(node));
+        },
+        refusal ->
+            call.complete(
+                !isAbroad && !refusal.reason().leavesDoubt() && answers.atHome().add(node)));
+    return call;
   }
 
-  private Ownership settle(Found found, List<Owner> owners) {
+  private Ownership settle(Found found, Answers answers) {
+    List<Owner> owners = answers.owners();
     if (!found.isProvenBy(owners)) {
       return Ownership.FOREIGN;
     }
     if (found.held() == null && found.neededWitnesses() == 0 && !archive.isOwned()) {
-      Ownership verdict = judgeFirstClaim(found.own());
+      Ownership verdict = judgeFirstClaim(found.own(), answers);
       if (verdict != Ownership.OWNED) {
         return verdict;
       }
@@ -241,18 +263,51 @@ public final class ClaimKeeper {
     return renew(found, owners) ? Ownership.OWNED : Ownership.FOREIGN;
   }
 
-  /** A refusal is kept among the claims, so it outlasts a restart, and ends as a claim does. */
-  private Ownership judgeFirstClaim(Claim own) {
-    Notice refusal = notice(host.node(), REFUSED);
-    if (saved.stamp() > 0) {
-      return own.rivalIn(refusal) == null ? Ownership.OWNED : Ownership.FOREIGN;
+  /** One node that has found its folder to be a copy speaks for its whole data center. */
+  private Ownership judgeFirstClaim(Claim own, Answers answers) {
+    Ownership verdict = judgeOwnFolder(own, answers.atHome());
+    if (verdict != Ownership.OWNED && !isNewSideOfOwners(own, answers.owners())) {
+      return verdict;
     }
-    Ownership verdict = earlierOwner.judge();
+    return Arrays.stream(layout.nodes(home, Role.LOG))
+            .anyMatch(node -> own.rivalIn(notice(node, REFUSED)) != null)
+        ? Ownership.FOREIGN
+        : Ownership.OWNED;
+  }
+
+  /** A refusal is kept among the claims, so it outlasts a restart, and ends as a claim does. */
+  private Ownership judgeOwnFolder(Claim own, Set<Integer> answering) {
+    if (saved.stamp() > 0) {
+      return isUnproven(own) ? Ownership.FOREIGN : Ownership.OWNED;
+    }
+    Ownership verdict = earlierOwner.judge(answering);
     if (verdict == Ownership.FOREIGN) {
-      own.putIn(refusal);
+      own.putIn(notice(host.node(), hadLog && earlierOwner.knewThisNode() ? REFUSED : UNPROVEN));
       save(new Saved(1, List.of()));
     }
     return verdict;
+  }
+
+  private boolean isUnproven(Claim own) {
+    return own.rivalIn(notice(host.node(), UNPROVEN)) != null;
+  }
+
+  /**
+   * Whether the node has a new disk, and the other data center owns this very archive. Owners of
+   * another archive prove nothing here: they may be of a copy that was given one for that side.
+   */
+  private boolean isNewSideOfOwners(Claim own, List<Owner> owners) {
+    return owners.size() >= WITNESSES
+        && (!hadLog || isUnproven(own))
+        && owners.stream().filter(it -> renewsHere(it, own)).limit(WITNESSES).count() == WITNESSES
+        && earlierOwner.hasStopped();
+  }
+
+  private boolean renewsHere(Owner owner, Claim own) {
+    Claim claim = own.rivalIn(notice(owner.node(), CLAIM));
+    return claim != null
+        && !owner.runs().isEmpty()
+        && owner.runs().getFirst().stamp() == claim.stamp();
   }
 
   /** Returns whether the node is the owner now. A disk that fails costs no claim that it has. */
@@ -304,7 +359,7 @@ public final class ClaimKeeper {
   }
 
   private Notice notice(int node, String suffix) {
-    return new Notice(archive, claimsOf(home) + layout.nameOf(node) + suffix);
+    return new Notice(archive, claimsOf(layout.node(node).dc()) + layout.nameOf(node) + suffix);
   }
 
   private static long hash(String text) {

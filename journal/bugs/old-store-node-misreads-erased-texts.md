@@ -23,7 +23,7 @@ The cost is a last field in a store's report and in `raft.ask-holder`. A new lea
 Not done: barred row copies still do not serve again just because the list node that differed is stopped, since that copy may be the right one.
 
 A log machine that was *replaced* by one with release 0.9.0 still got in, since its empty folder has no label. Since 0.9.3, a replica answers no survey of a release that cannot read its log, and without both peers' answers that node copies nothing and does not vote (`OutdatedLogNodes`).
-The same rule covers seats and refills, and keeps 0.9.1 and 0.9.2 from a log that has the newest erased form. Those three calls have a new last field.
+The same rule covers seats and refills. The calls for a survey and for a seat have a new last field.
 
 ## Test
 

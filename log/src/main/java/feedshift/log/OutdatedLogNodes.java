@@ -35,25 +35,19 @@ final class OutdatedLogNodes {
     Replica replica = replicas.seatedIn(group);
     return replica == null || !replica.eraser().coversShortTexts()
         ? CompletableFuture.completedFuture(true)
-        : checkReader(group, node, /* readsTinyTexts= */ false);
+        : checkReader(node);
   }
 
-  /** Fails with {@link Refused} unless a node may copy a partition's log. */
-  CompletableFuture<?> checkReader(int partition, int node, boolean readsTinyTexts) {
-    Replica replica = replicas.seatedIn(partition);
-    CompletableFuture<String> objection =
-        !readsTinyTexts && replica != null && replica.eraser().coversTinyTexts()
-            ? CompletableFuture.completedFuture(
-                layout.nameOf(node)
-                    + " runs a release before 0.9.3, which cannot read its log: upgrade it first")
-            : ShortTextReaders.objectionTo(node, layout, loop, TIMEOUT);
-    return objection.thenAccept(why -> {
-      if (!why.isEmpty()) {
-        if (logged.add(why)) {
-          LOG.warn("A log node is kept out: {}", why);
-        }
-        throw new Refused(Refused.Reason.NOT_READY, why);
-      }
-    });
+  /** Fails with {@link Refused} unless a node may copy a log. */
+  CompletableFuture<?> checkReader(int node) {
+    return ShortTextReaders.objectionTo(node, layout, loop, TIMEOUT)
+        .thenAccept(why -> {
+          if (!why.isEmpty()) {
+            if (logged.add(why)) {
+              LOG.warn("A log node is kept out: {}", why);
+            }
+            throw new Refused(Refused.Reason.NOT_READY, why);
+          }
+        });
   }
 }

@@ -11,7 +11,6 @@ import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Role;
 import feedshift.log.partition.MirrorApi;
 import feedshift.runtime.Method;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -31,27 +30,19 @@ class ShortTextsTest {
   }
 
   @Test
-  void soDoesAnUpgradedOne() {
+  void noPurgeIsDoneWhileAnUpgradedClusterKeepsOne() {
     ErasureRun run = ErasureRun.start(ShortTextsTest::ofFormatTwo);
     postBeforeAllNodesHaveMet(run);
-    Purges.purge(run.cluster(), run.app(), EAST);
-    Purges.purge(run.cluster(), run.app(), WEST);
-    assertThat(run.filesWith("PIN3")).isEmpty();
-    assertThat(run.waiting(LONG)).isZero();
-
-    // Each replica then derives its identities from the erased event, and so does the row store.
-    for (int node : run.cluster().nodes(EAST, Role.LOG)) {
-      run.cluster().kill(node);
-      run.world().disk(node).wipe();
-      run.cluster().start(node);
-      run.cluster().awaitReady(Duration.ofSeconds(30));
+    run.post(EAST);
+    run.delete(EAST);
+    run.app().answer(EAST, Purges.START);
+    run.seconds(15);
+    assertThat(run.admin(EAST, "purge").text()).contains("running", "of user " + LONG);
+    assertThat(run.waiting(LONG)).isOne();
+    run.assertNoText(EAST);
+    for (int n = 0; n < ErasureRun.POSTS; n++) {
+      assertThat(run.waiting(Scenario.CROWD + n)).isZero();
     }
-    run.app().save(EAST, json(POST));
-    run.operator().reach("start", "moved");
-    assertThat(run.filesWith("PIN3")).isEmpty();
-    assertThat(run.admin(EAST, "export").text()).containsOnlyOnce("erased");
-    assertThatThrownBy(() -> surveyAsAnEarlierRelease(run, true))
-        .hasMessageContaining("before 0.9.3");
   }
 
   @Test

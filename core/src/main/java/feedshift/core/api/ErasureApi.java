@@ -52,18 +52,7 @@ public final class ErasureApi {
   public static final Method<OrdersQuery, HeldOrders> ORDERS =
       Method.of(235, "erasure_orders", OrdersQuery.class, HeldOrders.class);
 
-  /**
-   * What a replica has been told.
-   *
-   * @param readsTinyTexts whether it knows the erased form of an event that lacks room. Releases up
-   *     to 0.9.2 do not
-   * @param coverTinyTexts whether its log may have that form
-   */
-  public record HeldOrders(
-      PartitionOrders orders,
-      boolean coverShortTexts,
-      boolean readsTinyTexts,
-      boolean coverTinyTexts) {}
+  public record HeldOrders(PartitionOrders orders, boolean coverShortTexts) {}
 
   /** The lineage is that of the callee's data center. */
   public record OrdersQuery(int partition, long lineage) {}

@@ -2,7 +2,6 @@ package feedshift.core.event;
 
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
-import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 
 /**
@@ -12,8 +11,7 @@ import java.util.Arrays;
  *
  * <p>The highest bit of the rating's byte marks the event. The content hash follows that byte, then
  * zeros, and then four bytes that restore the CRC. A text under 9 bytes leaves too little room for
- * that, so its event gets a {@link PackedHead}, and is a {@link TinyText} if that is not enough.
- * See docs/formats/log-entries.md.
+ * that, so its event gets a {@link PackedHead}. See docs/formats/log-entries.md.
  */
 public final class ErasedText {
   static final int MARK = 0x80;
@@ -38,10 +36,7 @@ public final class ErasedText {
     return event.tailBytes() < ROOM_BYTES && event.hasText();
   }
 
-  /**
-   * Whether its text is so short, and its ids are so long, that it can only become a {@link
-   * TinyText}.
-   */
+  /** Whether its text is so short, and its ids are so long, that it cannot be erased as it is. */
   public static boolean lacksRoom(EventView event) {
     return isShort(event) && !fitsIn(event);
   }
@@ -57,22 +52,17 @@ public final class ErasedText {
     out.putSized(bytes);
   }
 
-  /** Changes the bytes under the view, which must be of an event with a text or a URL. */
+  /** Changes the bytes under the view, which must be of an event that it {@link #fitsIn}. */
   public static void erase(EventView event) {
-    if (!event.hasText()) {
-      throw new IllegalArgumentException("the event has no text to erase");
-    }
-    if (lacksRoom(event) && !TinyText.fits(event)) {
-      throw new DamagedData("an event has a time that no release accepts");
+    if (!fitsIn(event)) {
+      throw new IllegalArgumentException("the event has no text that can be erased in place");
     }
     byte[] bytes = event.array();
     long hash = event.contentHash();
     int crc = Bytes.checksum(bytes, event.offset(), event.length());
     int patchAt = event.offset() + event.length() - Integer.BYTES;
 
-    if (lacksRoom(event)) {
-      TinyText.write(event.toEvent(), hash, bytes, event.offset(), event.length());
-    } else if (isShort(event)) {
+    if (isShort(event)) {
       PackedHead.write(event.toEvent(), bytes, event.offset(), event.length() - KEPT_BYTES);
       Bytes.setLong(bytes, patchAt - Long.BYTES, hash);
     } else {
@@ -86,18 +76,11 @@ public final class ErasedText {
     event.wrap(bytes, event.offset(), event.length());
   }
 
-  /**
-   * The shortest erased form of an event that has a {@link PackedHead}. A {@link TinyText} gets no
-   * hash here, since few readers need it.
-   */
+  /** The shortest erased form of an event that has a {@link PackedHead}. */
   static byte[] unpacked(byte[] bytes, int offset, int length) {
+    Event head = PackedHead.read(bytes, offset, length - KEPT_BYTES);
     ByteWriter out = new ByteWriter();
-    if (PackedHead.isWideIn(bytes, offset, length)) {
-      write(PackedHead.read(bytes, offset, PackedHead.WIDE_BYTES), 0, out);
-    } else {
-      Event head = PackedHead.read(bytes, offset, length - KEPT_BYTES);
-      write(head, Bytes.getLong(bytes, offset + length - KEPT_BYTES), out);
-    }
+    write(head, Bytes.getLong(bytes, offset + length - KEPT_BYTES), out);
     return out.toArray();
   }
 
@@ -106,11 +89,6 @@ public final class ErasedText {
     ByteWriter out = new ByteWriter();
     write(event.toEvent(), event.contentHash(), out);
     return new EventView().wrap(out.array(), 0, out.size());
-  }
-
-  /** An event as stores and gateways get it. Only log replicas need to know a {@link TinyText}. */
-  public static EventView outsideTheLog(EventView event) {
-    return event.isTiny() ? shortest(event) : event;
   }
 
   /** Writes the shortest erased form of an event whose original had this content hash. */

@@ -9,12 +9,6 @@ import java.util.Arrays;
  * other bytes are one string of bits. See docs/formats/log-entries.md.
  */
 final class PackedHead {
-  /** A wide head is a post's. Its ids have 63 bits each, and no bit that says so. */
-  static final int WIDE_BYTES = 30;
-
-  /** Releases up to 0.9.2 find no valid type beside this mark, so they cannot misread the head. */
-  private static final int WIDE_MARK = 0xe0;
-
   private static final int TYPE_AT = 2 * Long.BYTES;
   private static final int MARK = 0x80;
   private static final int RATING_BITS = 3;
@@ -27,26 +21,16 @@ final class PackedHead {
   private final byte[] bytes;
   private final int offset;
   private final int endBit;
-  private final boolean isWide;
   private int nextBit;
 
   private PackedHead(byte[] bytes, int offset, int length) {
     this.bytes = bytes;
     this.offset = offset;
     endBit = bitsIn(length);
-    isWide = isWideIn(bytes, offset, length);
   }
 
   static boolean isIn(byte[] bytes, int offset, int length) {
     return length > TYPE_AT && (bytes[offset + TYPE_AT] & MARK) != 0;
-  }
-
-  static boolean isWideIn(byte[] bytes, int offset, int length) {
-    return length >= WIDE_BYTES && (bytes[offset + TYPE_AT] & WIDE_MARK) == WIDE_MARK;
-  }
-
-  static boolean fitsWide(EventView event) {
-    return event.type().isPost() && 3 * ID_BITS + widthOf(event.time()) <= bitsIn(WIDE_BYTES);
   }
 
   /** Whether the head of a post or an edit fits in so many bytes. */
@@ -60,13 +44,9 @@ final class PackedHead {
 
   /** Writes a head that {@link #fits}. An edit's subject is its actor, and is left out. */
   static void write(Event event, byte[] bytes, int offset, int length) {
-    write(event, MARK, bytes, offset, length);
-  }
-
-  private static void write(Event event, int mark, byte[] bytes, int offset, int length) {
     Arrays.fill(bytes, offset, offset + length, (byte) 0);
     bytes[offset + TYPE_AT] =
-        (byte) (mark | event.type().ordinal() << RATING_BITS | event.rating());
+        (byte) (MARK | event.type().ordinal() << RATING_BITS | event.rating());
     PackedHead head = new PackedHead(bytes, offset, length);
     head.putId(event.actor());
     head.putId(event.id());
@@ -74,19 +54,14 @@ final class PackedHead {
     head.put(event.time(), widthOf(event.time()));
   }
 
-  static void writeWide(Event post, byte[] bytes, int offset) {
-    write(post, WIDE_MARK, bytes, offset, WIDE_BYTES);
-  }
-
   static Event read(byte[] bytes, int offset, int length) {
-    PackedHead head = new PackedHead(bytes, offset, length);
-    int typeAndRating =
-        Byte.toUnsignedInt(bytes[offset + TYPE_AT]) & ~(head.isWide ? WIDE_MARK : MARK);
+    int typeAndRating = bytes[offset + TYPE_AT] & (MARK - 1);
     int ordinal = typeAndRating >> RATING_BITS;
     if (length <= TYPE_AT || ordinal >= EventType.values().length) {
       throw new DamagedData("an event has no valid type");
     }
     EventType type = EventType.values()[ordinal];
+    PackedHead head = new PackedHead(bytes, offset, length);
     long actor = head.getId();
     long id = head.getId();
     long target = head.getId();
@@ -122,9 +97,7 @@ final class PackedHead {
 
   private void putId(long id) {
     int digits = digitsOf(id);
-    if (isWide) {
-      put(id, ID_BITS);
-    } else if (digits > MOST_DIGITS) {
+    if (digits > MOST_DIGITS) {
       put(1, 1);
       put(id, ID_BITS);
     } else {
@@ -135,7 +108,7 @@ final class PackedHead {
   }
 
   private long getId() {
-    return get(isWide || get(1) == 1 ? ID_BITS : 4 * (int) get(4));
+    return get(get(1) == 1 ? ID_BITS : 4 * (int) get(4));
   }
 
   private void put(long value, int width) {

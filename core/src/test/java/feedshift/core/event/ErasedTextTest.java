@@ -136,44 +136,6 @@ class ErasedTextTest {
   }
 
   @Test
-  void soDoesOneThatAnEarlierReleaseSavedWithoutRoom() {
-    for (int seed = 0; seed < 3000; seed++) {
-      SplittableRandom random = new SplittableRandom(seed);
-      long[] ids = random.longs(3, 1L << 56, Long.MAX_VALUE).toArray();
-      EventType type = EventType.values()[seed % 3];
-      byte[] text = new byte[seed % 8];
-      random.nextBytes(text);
-      byte[] url = null;
-      if (type == EventType.PHOTO) {
-        int cut = random.nextInt(-1, text.length);
-        url = Arrays.copyOfRange(text, cut + 1, text.length);
-        text = cut < 0 ? null : Arrays.copyOf(text, cut);
-      }
-      int rating = type == EventType.REVIEW ? random.nextInt(1, 6) : 0;
-      long time = random.nextLong(1L << 40, 1L << 43);
-      ByteWriter out = new ByteWriter();
-      new Event(ids[0], ids[1], time, type, ids[2], 0, rating, text, url).writeSized(out);
-      byte[] plain = out.toArray();
-      assertThat(ErasedText.lacksRoom(view(plain))).isEqualTo(view(plain).length() < 43);
-
-      byte[] erased = erased(plain);
-
-      assertThat(Bytes.checksum(erased, 0, erased.length))
-          .isEqualTo(Bytes.checksum(plain, 0, plain.length));
-      if (text != null && text.length > 3) {
-        assertThat(new String(erased, ISO_8859_1)).doesNotContain(new String(text, ISO_8859_1));
-      }
-      for (EventView form : List.of(view(erased), ErasedText.outsideTheLog(view(erased)))) {
-        assertThat(form.isErased()).isTrue();
-        assertThat(form.contentHash()).isEqualTo(view(plain).contentHash());
-        assertThat(form.toEvent())
-            .isEqualTo(new Event(ids[0], ids[1], time, type, ids[2], 0, rating, null, null));
-      }
-      assertThat(ErasedText.outsideTheLog(view(erased)).isTiny()).isFalse();
-    }
-  }
-
-  @Test
   void anErasedEventCanBeWrittenAnew() {
     EventView event = view(sized(EventType.REVIEW, 8));
 

@@ -34,18 +34,15 @@ final class DeadTexts {
   private final Host host;
   private final DirectoryKeeper directory;
   private volatile Pace pace = Pace.STEADY;
-  private final SavedOrders orders;
-  private volatile boolean hasMetTinyText;
+  private final KeptTexts kept = new KeptTexts();
 
-  DeadTexts(Host host, DirectoryKeeper directory, SavedOrders orders) {
+  DeadTexts(Host host, DirectoryKeeper directory) {
     this.host = host;
     this.directory = directory;
-    this.orders = orders;
   }
 
-  /** Whether a pass has stopped at a text whose erased form it may not write yet. */
-  boolean awaitsTinyTexts() {
-    return hasMetTinyText && !orders.coverTinyTexts();
+  KeptTexts kept() {
+    return kept;
   }
 
   /** Whether a place holds a delete of the post that a post or an edit is about. */
@@ -56,17 +53,13 @@ final class DeadTexts {
 
   /** Erases the event in place if its post is deleted within the horizon, and says if it has. */
   boolean eraseIfDead(EventView event, Place horizon) {
-    if (!event.hasText() || !isDead(event, horizon)) {
-      return false;
+    boolean isDue = ErasedText.fitsIn(event) && isDead(event, horizon);
+    if (isDue) {
+      ErasedText.erase(event);
+    } else if (ErasedText.lacksRoom(event) && isDead(event, horizon)) {
+      kept.note(event.actor());
     }
-    if (ErasedText.lacksRoom(event) && !orders.coverTinyTexts()) {
-      hasMetTinyText = true;
-      throw new Refused(
-          Refused.Reason.NOT_READY,
-          "a short text waits until the log nodes of both data centers answer with release 0.9.3 or later");
-    }
-    ErasedText.erase(event);
-    return true;
+    return isDue;
   }
 
   /** Tells which events of a range have a text whose post is deleted within the horizon. */

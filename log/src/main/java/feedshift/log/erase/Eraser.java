@@ -57,9 +57,6 @@ public final class Eraser {
   private static final Duration ROUTINE_REST = Duration.ofSeconds(4);
   private static final Duration RETRY = Duration.ofSeconds(1);
 
-  /** A pass of release 0.9.2 noted the tiny texts that it had to leave under such names. */
-  private static final String LEFT_TEXT = "kept/";
-
   private final Partition partition;
   private final Host host;
   private final Loop loop;
@@ -87,9 +84,9 @@ public final class Eraser {
     this.recent = recent;
     this.provenance = provenance;
     host = partition.host();
-    saved = new SavedOrders(folder);
-    texts = new DeadTexts(host, directory, saved);
+    texts = new DeadTexts(host, directory);
     setAside = new SetAsideFiles(partition, texts);
+    saved = new SavedOrders(folder);
     recovery = new OrdersRecovery(partition, loop, provenance, recent, setAside, saved);
     loop.execute(recovery::startOnceServing);
   }
@@ -109,18 +106,12 @@ public final class Eraser {
   ErasureApi.HeldOrders ordersFor(long lineage) {
     provenance.requireServing();
     DcState.requireLineage(lineage, provenance.lineage());
-    return new ErasureApi.HeldOrders(
-        saved.get(), saved.coverShortTexts(), /* readsTinyTexts= */ true, saved.coverTinyTexts());
+    return new ErasureApi.HeldOrders(saved.get(), saved.coverShortTexts());
   }
 
   /** Whether the log may have forms that releases up to 0.9.0 misread. Safe on any thread. */
   public boolean coversShortTexts() {
     return saved.coverShortTexts();
-  }
-
-  /** Whether it may have one that releases up to 0.9.2 cannot read. Safe on any thread. */
-  public boolean coversTinyTexts() {
-    return saved.coverTinyTexts();
   }
 
   /** See {@link ErasureApi#COVER_SHORT_TEXTS}. It waits for the disk. */
@@ -188,8 +179,10 @@ public final class Eraser {
     String why = obstacle;
     if (whole != null && stillHolds(whole)) {
       if (whole.leftover().isEmpty()) {
-        finishedPurge = whole.goal().purge();
+        String kept = KeptTexts.explain(whole.files().done());
+        finishedPurge = kept.isEmpty() ? whole.goal().purge() : 0;
         clean = whole.goal().horizon();
+        why = !kept.isEmpty() && whole.goal().purge() >= orders.purge() ? kept : why;
       } else if (whole.goal().purge() >= orders.purge()) {
         why = "texts may be left in " + whole.leftover() + ": delete that, and purge again";
       }
@@ -215,7 +208,6 @@ public final class Eraser {
     return provenance.isServing()
         && recent.committed().place().holds(finished.goal().horizon())
         && finished.files().done().containsAll(coverage())
-        && finished.files().done().stream().noneMatch(name -> name.startsWith(LEFT_TEXT))
         && setAside.firstAfter(finished.files()) == null;
   }
 
@@ -230,8 +222,19 @@ public final class Eraser {
                         ? CompletableFuture.completedFuture(new Progress.Pass(goal, coverage()))
                         : step(progress.pass(), threads),
                 loop)
+            .thenApply(this::withKeptTexts)
             .whenCompleteAsync((reached, _) -> save(generation, progress, reached), threads)
             .whenCompleteAsync((reached, failure) -> stepped(reached, failure, threads), loop);
+  }
+
+  private Progress.@Nullable Pass withKeptTexts(Progress.@Nullable Pass reached) {
+    return reached == null ? null : reached.noting(texts.kept().addTo(reached.files().done()));
+  }
+
+  /** Whether the last whole pass has had to leave a text of an author. Safe on any thread. */
+  boolean mayKeepTextOf(long author) {
+    Progress.Pass whole = Progress.decode(note().content()).whole();
+    return whole != null && KeptTexts.mayInclude(whole.files().done(), author);
   }
 
   /** The pass to begin now, if any. A purge takes the place of a routine pass. */
@@ -387,9 +390,6 @@ public final class Eraser {
         || cause instanceof DamagedData
         || cause instanceof UncheckedIOException) {
       obstacle = String.valueOf(cause.getMessage());
-      if (texts.awaitsTinyTexts()) {
-        var _ = recovery.tryToCoverTinyTexts();
-      }
       loop.schedule(RETRY, () -> goOn(threads));
     } else if (cause != null) {
       host.crash(cause);

@@ -60,11 +60,16 @@ public final class ErasureService {
                 .thenCompose(_ -> lookups(query.partition()).deletes(query)));
     host.serve(
         ErasureApi.WAITING,
-        (_, query) ->
-            settled
-                .apply(query.partition())
-                .thenCompose(
-                    _ -> lookups(query.partition()).waiting(query.author(), query.clean())));
+        (_, query) -> settled.apply(query.partition()).thenCompose(_ -> waiting(query)));
+  }
+
+  /** A pass does not note which of an author's texts it has had to leave, so all of them count. */
+  private CompletableFuture<ErasureApi.Waiting> waiting(ErasureApi.WaitingQuery query) {
+    Eraser eraser = byPartition.apply(query.partition());
+    return eraser
+        .lookups()
+        .waiting(
+            query.author(), eraser.mayKeepTextOf(query.author()) ? Places.START : query.clean());
   }
 
   /** Takes deleted texts out of an export's range. */

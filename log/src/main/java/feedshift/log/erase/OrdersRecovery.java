@@ -83,46 +83,14 @@ final class OrdersRecovery {
                 loop);
   }
 
-  /** Lets this replica erase tiny texts, if every replica that reads its log knows their form. */
-  CompletableFuture<?> tryToCoverTinyTexts() {
-    boolean isAlone =
-        partition.layout().isAlone(partition.home())
-            || DcState.isAbandoned(provenance.peerLineage());
-    return ask(partition.home(), provenance.lineage())
-        .thenCombine(
-            isAlone
-                ? CompletableFuture.completedFuture(Heard.NOTHING)
-                : ask(partition.home().other(), provenance.peerLineage()),
-            Heard::plus)
-        .thenAcceptAsync(
-            heard -> {
-              if (heard.allReadTinyTexts() || heard.coverTinyTexts()) {
-                saved.addTinyTextsDurably();
-              }
-            },
-            partition.host().diskReaders());
-  }
-
   /** The highest orders of some replicas, and how many of them gave no answer. */
-  private record Heard(
-      PartitionOrders orders,
-      boolean coverShortTexts,
-      boolean allReadTinyTexts,
-      boolean coverTinyTexts,
-      int silent) {
-    static final Heard NOTHING = new Heard(SavedOrders.NONE, false, true, false, 0);
-    static final Heard SILENCE = new Heard(SavedOrders.NONE, false, false, false, 1);
-
-    Heard(ErasureApi.HeldOrders held) {
-      this(held.orders(), held.coverShortTexts(), held.readsTinyTexts(), held.coverTinyTexts(), 0);
-    }
+  private record Heard(PartitionOrders orders, boolean coverShortTexts, int silent) {
+    static final Heard NOTHING = new Heard(SavedOrders.NONE, false, 0);
 
     Heard plus(Heard other) {
       return new Heard(
           SavedOrders.max(orders, other.orders),
           coverShortTexts || other.coverShortTexts,
-          allReadTinyTexts && other.allReadTinyTexts,
-          coverTinyTexts || other.coverTinyTexts,
           silent + other.silent);
     }
   }
@@ -137,8 +105,8 @@ final class OrdersRecovery {
             ErasureApi.ORDERS,
             new ErasureApi.OrdersQuery(partition.number(), lineage),
             TIMEOUT,
-            held -> one.complete(new Heard(held)),
-            _ -> one.complete(Heard.SILENCE));
+            held -> one.complete(new Heard(held.orders(), held.coverShortTexts(), 0)),
+            _ -> one.complete(new Heard(SavedOrders.NONE, false, 1)));
         all = all.thenCombine(one, Heard::plus);
       }
     }
@@ -160,9 +128,6 @@ final class OrdersRecovery {
   private boolean adopt(Heard peers, Heard abroad) {
     if (peers.coverShortTexts() || abroad.coverShortTexts()) {
       saved.addShortTextsDurably();
-    }
-    if (peers.coverTinyTexts() || abroad.coverTinyTexts()) {
-      saved.addTinyTextsDurably();
     }
     boolean isCarrying = setAside.areInUse();
     if (DcState.isOfRefill(provenance.lineage()) && (isCarrying || saved.get().purge() == 0)) {

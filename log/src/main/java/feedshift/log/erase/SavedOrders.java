@@ -23,18 +23,15 @@ public final class SavedOrders {
   public record Saved(PartitionOrders orders, long since) {}
 
   private static final String SHORT_TEXTS = "erases-short-texts";
-  private static final String TINY_TEXTS = "erases-tiny-texts";
 
   private final SmallFile<Saved> file;
   private volatile boolean coverShortTexts;
-  private volatile boolean coverTinyTexts;
   private volatile Saved saved = new Saved(NONE, 0);
 
   /** Reads those in a replica's folder. */
   SavedOrders(Disk folder) {
     file = new SmallFile<>(folder.folder("raft"), "erasure-orders", 1, Codec.of(Saved.class));
     coverShortTexts = file.disk().list().contains(SHORT_TEXTS);
-    coverTinyTexts = file.disk().list().contains(TINY_TEXTS);
     try {
       saved = Objects.requireNonNullElse(file.read(), saved);
     } catch (DamagedData e) {
@@ -54,29 +51,12 @@ public final class SavedOrders {
   /** It waits for the disk. */
   synchronized void addShortTextsDurably() {
     if (!coverShortTexts) {
-      mark(SHORT_TEXTS);
+      write(() -> {
+        file.disk().open(SHORT_TEXTS).close();
+        file.disk().sync();
+      });
       coverShortTexts = true;
     }
-  }
-
-  /** See {@link ErasureApi.HeldOrders}. */
-  boolean coverTinyTexts() {
-    return coverTinyTexts;
-  }
-
-  /** It waits for the disk. */
-  synchronized void addTinyTextsDurably() {
-    if (!coverTinyTexts) {
-      mark(TINY_TEXTS);
-      coverTinyTexts = true;
-    }
-  }
-
-  private void mark(String name) {
-    write(() -> {
-      file.disk().open(name).close();
-      file.disk().sync();
-    });
   }
 
   private static void write(Runnable change) {

@@ -7,7 +7,6 @@ import feedshift.core.api.LogApi.OwnWrites;
 import feedshift.core.api.LogApi.OwnWritesQuery;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
-import feedshift.core.event.ErasedText;
 import feedshift.core.event.EventView;
 import feedshift.log.partition.LogEntry;
 import feedshift.log.partition.Partition;
@@ -220,12 +219,11 @@ public final class OwnWritesService {
       }
       bytes += event.length();
       complete = writes.size() < MAX_EVENTS && bytes <= MAX_BYTES;
-      EventView own = ErasedText.outsideTheLog(event);
       writes.add(
           new OwnWrite(
               offset,
               verdict == LogEntry.FIRST ? Long.MAX_VALUE : verdict,
-              Arrays.copyOfRange(own.array(), own.offset(), own.offset() + own.length())));
+              Arrays.copyOfRange(event.array(), event.offset(), event.offset() + event.length())));
     }
   }
 }

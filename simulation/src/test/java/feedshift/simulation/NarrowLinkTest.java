@@ -3,6 +3,7 @@ package feedshift.simulation;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
@@ -213,6 +214,23 @@ class NarrowLinkTest {
     assertThat(flaws).isEmpty();
     assertThat(reviews - before).as("writes that were taken").isGreaterThan(18_000);
     assertAllReviewsShow(EAST);
+  }
+
+  /** An open bug: its two copies need under 6 s on the leader's link, and a client waits 8 s. */
+  @Test
+  void aWriteOfAMegabyteIsSavedInTimeOverTheLogNodesNarrowLinks() {
+    start(1, 60);
+    int[] logs = cluster.nodes(EAST, Role.LOG);
+    Arrays.stream(logs).forEach(log -> limit(new int[] {log}, cluster.all(), 3, QUEUE));
+    List<Integer> statuses = new ArrayList<>();
+
+    cluster.send(
+        app.gateway(EAST),
+        App.write(newReviews(31, 32_000)),
+        reply -> statuses.add(reply.status()));
+    world.runFor(Duration.ofSeconds(8));
+
+    assumeTrue(statuses.equals(List.of(200)), "expected to fail: the answers are " + statuses);
   }
 
   private void start(int partitions, int roundTripMs) {

@@ -109,11 +109,13 @@ final class ViewLayer {
   /** Until the view serves, it may not be read, and no sibling's copy of it can be trusted. */
   private ShardPlan planOf(int shard) {
     ShardPlan plan = mainPlans.apply(shard);
+    // A copy is live only with its views, so a pause must not hold those of one that may be read.
+    boolean isPartOfReadCopy = held.isNeeded && plan.rowsAreRead() && !plan.bars(self);
     return new ShardPlan(
         plan.holders(),
         serves() ? plan.barred() : new int[] {self},
         plan.rowsAreRead() && serves(),
-        plan.paused(),
+        plan.paused() && !isPartOfReadCopy,
         state.isDigestedAt(plan.verifyCut()) ? plan.verifyCut() : 0,
         state.isDigestedAt(plan.passedCut()) ? plan.passedCut() : 0,
         plan.late(),

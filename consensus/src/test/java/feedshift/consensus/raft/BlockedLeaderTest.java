@@ -1,6 +1,7 @@
 package feedshift.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.consensus.TestGroup;
 import feedshift.consensus.replica.RaftApi;
@@ -31,6 +32,15 @@ class BlockedLeaderTest {
     loseLargeMessagesOf(1);
     run(30);
     assertThat(group.leaderships).isOne();
+  }
+
+  /** An open bug: only the third member can send entries to both others. */
+  @Test
+  void aLeaderThatLosesThemOnOneLinkHandsOverToTheThirdMember() {
+    world.setLoss((from, to, method) -> from + to == 1 && method.equals(RaftApi.ECHO.name()));
+    run(30);
+    group.assertAllAgree();
+    assumeTrue(group.leader().node == 2, "expected to fail: the leader stays");
   }
 
   @Test

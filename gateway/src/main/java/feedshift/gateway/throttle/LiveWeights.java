@@ -18,6 +18,10 @@ final class LiveWeights {
   private static final double USUAL = 8;
 
   private static final int UNITS_BETWEEN_SAMPLES = 500;
+
+  /** It takes some 25 samples of single events to bring a raised weight down again. */
+  private static final int COSTLY_UNITS_BETWEEN_SAMPLES = 25;
+
   private static final List<Load> LOADS = List.of(Load.values());
 
   /** A sample of so many events counts as much as all before it. */
@@ -52,13 +56,23 @@ final class LiveWeights {
   long weigh(EventBatch batch, LongConsumer onSampled) {
     unsampled[Load.POST.ordinal()] += batch.unitsOf(Load.POST);
     unsampled[Load.FOLLOW.ordinal()] += batch.unitsOf(Load.FOLLOW);
-    long units = unsampled[Load.POST.ordinal()] + unsampled[Load.FOLLOW.ordinal()];
-    if (units >= UNITS_BETWEEN_SAMPLES && !isSampling) {
+    if (!isSampling && isSampleDue()) {
       isSampling = true;
       sampler.weigh(
           batch, weights -> loop.execute(() -> onSampled.accept(learn(batch, weights.perLoad()))));
     }
     return weightOf(batch::unitsOf);
+  }
+
+  private boolean isSampleDue() {
+    long units = 0;
+    for (int load = 0; load < Load.COUNT; load++) {
+      if (perLoad[load] > USUAL && unsampled[load] >= COSTLY_UNITS_BETWEEN_SAMPLES) {
+        return true;
+      }
+      units += unsampled[load];
+    }
+    return units >= UNITS_BETWEEN_SAMPLES;
   }
 
   private long weightOf(ToLongFunction<Load> units) {

@@ -2,7 +2,6 @@ package feedshift.host.disk;
 
 import feedshift.host.os.Linux;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -10,8 +9,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Frees the space of large deleted files piece by piece. A file system that discards freed blocks
@@ -20,8 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Shrinker {
   static final long PIECE_BYTES = 4 << 20;
-
-  private static final Logger LOG = LoggerFactory.getLogger(Shrinker.class);
 
   /** Space that may soon be needed is freed at once: all beyond this part of what is free. */
   private static final int FREE_PART = 4;
@@ -63,29 +58,35 @@ public final class Shrinker {
 
   private void delete(Path file) throws IOException {
     long bytes = Files.size(file);
-    FileChannel remains = FileChannel.open(file, StandardOpenOption.WRITE);
+    int remains = Linux.openForWriting(file);
+    if (remains < 0) {
+      throw new IOException(file + " cannot be opened");
+    }
     try {
       Files.delete(file);
     } catch (IOException e) {
-      remains.close();
+      Linux.close(remains);
       throw e;
     }
     owedBytes.addAndGet(bytes);
     thread.execute(() -> shrink(remains, bytes));
   }
 
-  private void shrink(FileChannel remains, long bytes) {
+  /** Whatever is left is freed when the file's last user closes it. */
+  private void shrink(int remains, long bytes) {
     long left = bytes;
-    try (remains) {
-      for (; left > PIECE_BYTES; left -= PIECE_BYTES) {
+    try {
+      // A backup may have opened or linked the file just before its name went.
+      for (; left > PIECE_BYTES && Linux.isLastReference(remains); left -= PIECE_BYTES) {
         long began = System.nanoTime();
-        remains.truncate(left - PIECE_BYTES);
+        if (!Linux.tryToTruncate(remains, left - PIECE_BYTES)) {
+          break;
+        }
         owedBytes.addAndGet(-PIECE_BYTES);
         rest.accept(System.nanoTime() - began);
       }
-    } catch (IOException e) {
-      LOG.debug("The rest of a deleted file is freed at once", e);
     } finally {
+      Linux.close(remains);
       owedBytes.addAndGet(-left);
     }
   }

@@ -30,7 +30,7 @@ class ShrinkerTest {
     Disk disk = new FileDisk(folder, shrinker);
     largeFile(disk.folder("shard"), "rows").close();
     List<Long> mebibytesAtRests = new ArrayList<>();
-    onRest = () -> mebibytesAtRests.add(Io.get(() -> sizeOfDeleted("shard/rows")) / MIB);
+    onRest = () -> mebibytesAtRests.add(Io.get(() -> Files.size(descriptorOfDeleted("shard/rows"))) / MIB);
 
     disk.delete("shard");
     assertThat(disk.list()).isEmpty();
@@ -84,14 +84,28 @@ class ShrinkerTest {
     }
   }
 
+  /** The descriptor's link stands for a name that was opened just before it went. */
+  @Test
+  void soDoesOneThatIsOpenedWhileItIsDeleted() throws IOException {
+    Disk disk = new FileDisk(folder, shrinker);
+    largeFile(disk, "rows").close();
+    disk.delete("rows");
+    try (FileChannel backup = FileChannel.open(descriptorOfDeleted("rows"))) {
+      tasks.forEach(Runnable::run);
+
+      assertThat(backup.size()).isEqualTo(BYTES);
+      assertThat(shrinker.owedBytes()).isZero();
+    }
+  }
+
   /** Goes by the shrinker's own descriptor, since another would keep the file whole. */
-  private long sizeOfDeleted(String name) throws IOException {
+  private Path descriptorOfDeleted(String name) throws IOException {
     Path deleted = folder.toRealPath().resolve(name + " (deleted)");
     try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
       for (Path descriptor : descriptors) {
         try {
           if (Files.readSymbolicLink(descriptor).equals(deleted)) {
-            return Files.size(descriptor);
+            return descriptor;
           }
         } catch (NoSuchFileException _) {
           // Another thread has closed this one.

@@ -73,6 +73,7 @@ public final class ClaimKeeper {
   private volatile Saved saved;
   private volatile long runId;
   private volatile long founding = Long.MAX_VALUE;
+  private volatile boolean hasFolder;
   private int refusedRounds;
 
   private ClaimKeeper(Host host, Layout layout, Archive archive) {
@@ -123,6 +124,10 @@ public final class ClaimKeeper {
     if (reached == null) {
       // The probe reports an archive that fails.
       LOG.debug("The archive's claim cannot be renewed", failure);
+      if (!hasFolder) {
+        // The disk may be full. Archiving as a visitor is safe, and makes room for the folder.
+        archive.setOwnership(Ownership.AWAITED);
+      }
     } else if (reached != Ownership.FOREIGN) {
       refusedRounds = 0;
       archive.setOwnership(reached);
@@ -171,6 +176,7 @@ public final class ClaimKeeper {
             hash(archive.location()),
             hash(archive.identity()),
             founding);
+    hasFolder = true;
     Claim held = own.rivalIn(notice(host.node(), CLAIM));
     Found found = new Found(own, held, 0, 0, List.of());
     if (found.isOwn() || (held == null && archive.isOwned())) {

@@ -30,7 +30,9 @@ class ShrinkerTest {
     Disk disk = new FileDisk(folder, shrinker);
     largeFile(disk.folder("shard"), "rows").close();
     List<Long> mebibytesAtRests = new ArrayList<>();
-    onRest = () -> mebibytesAtRests.add(Io.get(() -> Files.size(descriptorOfDeleted("shard/rows"))) / MIB);
+    onRest =
+        () ->
+            mebibytesAtRests.add(Io.get(() -> Files.size(descriptorOfDeleted("shard/rows"))) / MIB);
 
     disk.delete("shard");
     assertThat(disk.list()).isEmpty();

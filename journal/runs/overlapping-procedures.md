@@ -45,11 +45,35 @@ Three failures are **open, and have no scripted test.**
 - In seed 37 of 9c1c2b9d, with the erasure fixes undone, a control replica stayed out with the same words, and the side stayed stopped. The cause is not known.
 - In seed 55 of 4f615c71, a refresh got 503 twice for its session, at a time that the checker does not excuse. It is not known whether the product or the checker is wrong.
 
-On the final code, 928984bf, the fresh seeds 7000 to 7379 ran. 376 passed, and none had a wrong answer. **Four failed:**
+On 928984bf, the fresh seeds 7000 to 7379 ran. 376 passed, and none had a wrong answer. Four failed, and all are settled:
 
 - In 7198 and 7260, the west had stopped, and was still not ready after 120 s. The harness was wrong. It drew a copy from before the west had joined, so the west restarted on its newest disks and went on taking writes.
   The "newest" disks that it got afterwards were old by then, and it rightly stopped. On that commit both seeds pass once the copy holds the west's disks, and only such copies are drawn now.
 - In 7187 and 7279, one refresh got 503 for its session, at a time that the checker does not excuse. That [is fixed](../bugs/session-of-a-lone-refill-waits-for-the-other-side.md) in 0.9.3.
+
+## Sweeps for 0.9.3
+
+Seed 8046 failed at 894e3ba1, since a refill brought the survivor a purged text. That [is fixed](../bugs/refill-brings-the-survivor-a-deleted-posts-text.md).
+
+| commit | seeds, in full | kind | result |
+| --- | --- | --- | --- |
+| 3ba1d4ed | -1000000009023 to -1000000009000 | overlapping, with an archive | 23 passed. In -1000000009011, [old log disks gave stale reads and short exports](../bugs/old-log-disks-answer-while-the-newest-come-back.md), which is **open** |
+| dc1eb854 | 910000 to 910015 | plain | all 16 passed |
+
+### A purge that rightly waited
+
+In seed -1000000008051 of c95ef528, the lone west ran on old disks for three seconds, and got its newest back. Its purge then waited for good, with "another cluster may be using its archive".
+The first guess was a false alarm from 713b32f0. But a trace of the claims shows that only rules of 0.9.2 took part:
+
+1. No claim had been renewed since the disks were copied. So the old disks were the owners, and renewed the claims with stamps that the newest disks lacked.
+2. The first node to get its newest disk took its claim over, since its two peers were still owners on their old disks.
+3. Those two came back within 70 ms of each other. Each had one witness where it needs two, and the east was cut off.
+
+The nodes would see the same if the old disks were a restored original that lives on, and the newest were started as a drill. One witness cannot be enough, since a copy has one whenever a node of its original was down.
+So the purge is right to wait for [the operator to delete the claims](../../docs/archive.md#copies-and-restores), and the product is unchanged.
+
+The simulated operator now does so (`LostClaims`), once for each side, and only when a purge asks for it. Claims that a lone side's old disks wrote must still stand, and leave it fewer than two owners.
+Any other such wait still fails the run. With that step, the seed passes at its commit. `LostClaimsTest` has a case in which the step is taken, and one in which it is not.
 
 ## The old seeds
 

@@ -19,7 +19,7 @@ The history that the other side follows has a cut of 5,000 events or more in up 
 In 0.9.2 the parts could reorder events after control's disks went back, since lost cuts had shown them. That was found by reading. An independent test of the core, by a model, also showed it on real nodes (`faults/controls_old_disks_reorder_events_abroad.py`). A cut now stays whole if it has events from before a restart of the log.
 So the other side can stall again if a whole side restarts at the end of its control's outage. `LedgerTest.eventsThatALostCutMayHaveShownGetNoNewOrder` fails without that rule.
 
-**Still open:** that script, in which only control's nodes are restarted, still shows the parts out of order. The likely cause is that the new era lists no length, because a log leader reports as one that has gone on. That is not confirmed.
+**Still open:** that script, in which only control's nodes are restarted, still shows the parts out of order. The new era lists no length, because [the log's leaders report before they notice the loss](controls-old-disks-reorder-events-abroad.md).
 
 One attempt failed. Each log leader reported the position that control had last called visible. If control lacked it, the next cut waited for every partition, and stayed whole. The script failed as before, perhaps because the log nodes restart, and forget that position, before they report.
 Keeping the first cut after every restart of control whole was not tried, since the stall would then return after an ordinary outage.

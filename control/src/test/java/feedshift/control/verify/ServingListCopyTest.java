@@ -70,6 +70,24 @@ class ServingListCopyTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void wrongRowCopiesDoNotTakeOverDuringThatReplay(boolean rollsBackFirst) {
+    failBy(ROW_NODES);
+    bench.store(LIST).replayMillis = 12_000;
+    ROW_NODES.forEach(node -> bench.store(node).spoiledShard = SHARD);
+    if (rollsBackFirst) {
+      bench.command(Action.ROLLBACK);
+      bench.run(2000);
+    }
+    bench.command(Action.START);
+    bench.runUntil(() -> {
+      assertThat(bench.shard(SHARD).state()).isNotIn(ShardState.READY, ShardState.MOVED);
+      return servesRightly();
+    });
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aRollbackWithoutAWitnessComparesItWhenOneReturns(boolean isFinished) {
     rollBackWithoutRowNodes(isFinished);
     bench.store(LIST).damage(SHARD);

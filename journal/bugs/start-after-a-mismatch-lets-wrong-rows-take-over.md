@@ -1,0 +1,21 @@
+# After a mismatch, `start` let wrong row copies take over
+
+## Found by
+
+An independent test of the unreleased fixes for 0.9.3, by a model.
+
+## How it showed
+
+All three row copies were built wrongly, so control replayed the list copy. A `start` during that replay built them wrongly again, and the shard moved. About 150 pages were wrong over 12 s.
+
+## Cause
+
+[The replay of a doubted list copy](wrong-list-copy-serves-on.md) brought this. A list copy that is being replayed counts as lost, and row copies then take over with no witness but each other.
+
+## Fix
+
+A failed shard takes no further step while its list copy is being replayed. It waits in `FAILED` too, so that a rollback and a `start` do not get round the rule. A list node that is dead or lacks room is not waited for.
+
+## Test
+
+`ServingListCopyTest.wrongRowCopiesDoNotTakeOverDuringThatReplay`, and `faults/start_after_a_mismatch_lets_wrong_rows_take_over.py`.

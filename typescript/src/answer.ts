@@ -31,7 +31,7 @@ export class Answer {
 
   /** Whether some event of a write is so old that the log must ask its archive, which is down. */
   get needsArchive(): boolean {
-    return this.status === 503 && this.refusal().message.includes("(needs_archive)");
+    return [503, 429].includes(this.status) && this.refusal().message.includes("(needs_archive)");
   }
 
   /** A proxy's refusal does not, and neither does that of a token, which may be in rotation. */

@@ -222,6 +222,19 @@ const CONTINUED = { headers: { "Feedshift-Chains": "continued" } };
 const fresh = (actor) => ({ ...follow(actor, 2), time: Date.now() });
 const hasOld = ({ events }) => events.some(({ time }) => time === 0);
 
+test("a 429 for a partly saved write can name the archive too", async () => {
+  const refusal = { ...NEEDS_ARCHIVE, status: 429 };
+  const { client } = scripted((request) => (hasOld(request) ? refusal : CONTINUED), {
+    retryForMs: 0,
+  });
+  const batcher = client.batcher();
+  const outcomes = await Promise.allSettled([batcher.add(follow(1)), batcher.add(fresh(2))]);
+  assert.deepEqual(
+    outcomes.map(({ status }) => status),
+    ["rejected", "fulfilled"],
+  );
+});
+
 test("an event that needs the archive holds up only its own actor", async () => {
   let isDown = true;
   const { client, seen } = scripted(

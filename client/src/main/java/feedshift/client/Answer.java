@@ -106,7 +106,8 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
 
   /** Whether some event of a write is so old that the log must ask its archive, which is down. */
   boolean needsArchive() {
-    return status == 503 && problem().path("detail").asString("").contains("(needs_archive)");
+    return (status == 503 || status == 429)
+        && problem().path("detail").asString("").contains("(needs_archive)");
   }
 
   Duration retryAfter() {

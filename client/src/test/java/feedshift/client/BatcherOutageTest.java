@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whose events a batcher holds up or fails in an outage, and for how long. */
 @Timeout(40)
@@ -25,9 +27,11 @@ class BatcherOutageTest {
     return Event.of(actor, 2, Instant.now()).follow(3);
   }
 
-  @Test
-  void anEventThatNeedsTheArchiveHoldsUpOnlyItsOwnActor() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {503, 429})
+  void anEventThatNeedsTheArchiveHoldsUpOnlyItsOwnActor(int status) throws Exception {
     try (var gateway = new ScriptedGateway()) {
+      gateway.archivedStatus = status;
       gateway.archived = OLD.toString();
       Batcher batcher = client(gateway).build().batcher();
       CompletableFuture<String> old;

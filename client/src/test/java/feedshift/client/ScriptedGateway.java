@@ -42,6 +42,8 @@ final class ScriptedGateway implements AutoCloseable {
   /** A request that holds this text needs the archive, which is down. */
   volatile @Nullable String archived;
 
+  volatile int archivedStatus = 503;
+
   final Queue<Integer> statuses;
   private final HttpServer server;
 
@@ -83,7 +85,7 @@ final class ScriptedGateway implements AutoCloseable {
     int status = statuses.isEmpty() ? 200 : statuses.remove();
     String old = archived;
     if (old != null && body.contains(old)) {
-      status = 503;
+      status = archivedStatus;
       problems.add("{\"detail\":\"log partition 0 did not confirm the write (needs_archive)\"}");
     }
     if (status == STALL) {

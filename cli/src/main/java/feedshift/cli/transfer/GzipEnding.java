@@ -14,6 +14,7 @@ final class GzipEnding extends OutputStream {
   /** A decoder that reads more foreign bytes than these meets an error by itself. */
   private static final int MOST_FOREIGN_BYTES = 1 << 20;
 
+  private static final int SECTOR_BYTES = 512;
   private static final int LAST_SYSTEM = 19;
   private static final int UNKNOWN_SYSTEM = 255;
 
@@ -24,11 +25,15 @@ final class GzipEnding extends OutputStream {
 
   private long headers;
   private long sinceHeader;
+  private long zeros;
+  private long sinceLostSector = MOST_FOREIGN_BYTES;
 
   @Override
   public void write(int next) {
     beforeLast = (char) (beforeLast >>> Byte.SIZE | byteAt(0) << Byte.SIZE);
     last = last >>> Byte.SIZE | (long) next << (Long.SIZE - Byte.SIZE);
+    zeros = byteAt(7) == 0 ? zeros + 1 : 0;
+    sinceLostSector = zeros >= SECTOR_BYTES ? 0 : sinceLostSector + 1;
     sinceHeader++;
     if (endsWithAHeader()) {
       headers++;
@@ -38,15 +43,15 @@ final class GzipEnding extends OutputStream {
 
   /**
    * Whether nothing suggests that bytes follow the cut: no further piece, gzipped or plain, none of
-   * the zeros that a power loss leaves, and no size of a member whose end the decoder has missed.
+   * the zeros that a lost block leaves, and no size of a member whose end the decoder has missed.
    */
   boolean isOnlyCut(long wholeMembers, long decompressedSince) {
     boolean hasAnotherPiece = headers > wholeMembers + 1 && sinceHeader < MOST_FOREIGN_BYTES;
-    boolean endsWithZeros = byteAt(6) == 0 && byteAt(7) == 0;
+    boolean hasZeros = zeros >= 2 || sinceLostSector < MOST_FOREIGN_BYTES;
     long drift = Math.abs((long) ((int) (last >>> Integer.SIZE) - (int) decompressedSince));
     return !hasAnotherPiece
         && !endsWithText()
-        && !endsWithZeros
+        && !hasZeros
         && drift > Math.min(MOST_DRIFT, 4 * decompressedSince);
   }
 

@@ -27,3 +27,4 @@ A user gets one more 409 if their home feed was refused with no viewer, and the 
 ## Test
 
 `BatcherTokensTest.aFriendsRefusalEndsOnlyTheFriendsLoss` and `aRefusalOfABorrowedTokenDoesNotEndItsOwnersLoss`, their twins in `batcher.test.js`, and the script `friends_409_hides_a_batchers_loss`.
+`aFriendsReadOfAHomeFeedHidesNoLossBeforeItsNote` and its twin show the case that is left, and are expected to fail. The cost has [a file of its own](one-users-note-gives-another-a-second-409.md).

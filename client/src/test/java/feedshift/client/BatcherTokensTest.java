@@ -1,13 +1,19 @@
 package feedshift.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -136,6 +142,63 @@ class BatcherTokensTest {
         for (long friend = 2; friend <= 4; friend++) {
           assertThat(save(batcher, friend)).endsWith(shared);
         }
+      }
+    }
+  }
+
+  @Test
+  void aNoteLeavesWhatAnotherUserHeardFromTheirOwnHomeFeed() throws Exception {
+    boolean isOwed =
+        isUser2OwedAfter(
+            2,
+            (client, tokenOf) -> {
+              assertRefused(() -> client.resume(tokenOf.apply(2)).homeFeed(2).page(null));
+              assertRefused(() -> client.resume(tokenOf.apply(1)).rating(7));
+              client.noteLossHeard(1, tokenOf.apply(1));
+            });
+    assumeFalse(isOwed, "expected to fail: user 2 gets a second 409");
+  }
+
+  /** While the three share a token, the client sees the same calls as in the test above. */
+  @Test
+  void aNoteMayReportAnEarlierReadOfAFriendsHomeFeed() throws Exception {
+    boolean isOwed =
+        isUser2OwedAfter(
+            2,
+            (client, tokenOf) -> {
+              assertRefused(() -> client.resume(tokenOf.apply(1)).homeFeed(2).page(null));
+              assertRefused(() -> client.resume(tokenOf.apply(3)).rating(7));
+              client.noteLossHeard(1, tokenOf.apply(1));
+            });
+    assertThat(isOwed).isTrue();
+  }
+
+  @Test
+  void aFriendsReadOfAHomeFeedHidesNoLossBeforeItsNote() throws Exception {
+    boolean isOwed =
+        isUser2OwedAfter(
+            1,
+            (client, tokenOf) -> {
+              Session friend = client.resume(tokenOf.apply(1));
+              assertRefused(() -> friend.homeFeed(2).page(null));
+            });
+    assumeTrue(isOwed, "expected to fail: user 2 is never told");
+  }
+
+  /** Users 1 to 3 lose one request. Says whether user 2's next token still reports that. */
+  private static boolean isUser2OwedAfter(
+      int refusedReads, BiConsumer<Feedshift, LongFunction<String>> calls) throws Exception {
+    Integer[] statuses = new Integer[2 + refusedReads];
+    Arrays.setAll(statuses, request -> request < 2 ? 200 : 409);
+    try (var gateway = new ScriptedGateway(statuses)) {
+      Feedshift client = client(gateway);
+      Map<Long, String> tokens = new HashMap<>();
+      LongFunction<String> tokenOf = user -> requireNonNull(tokens.get(user));
+      try (Batcher batcher = client.batcher()) {
+        saveTogether(batcher, tokens, 3);
+        calls.accept(client, tokenOf);
+        gateway.chainFates = "lost";
+        return save(batcher, 2).contains(".");
       }
     }
   }

@@ -4,7 +4,7 @@ One entry for each design decision: the problem, the options, what was measured 
 entry's figures are those of its time. The [docs](../docs/architecture.md) describe the present.
 
 [bugs](bugs) has a file for each bug that was found after release 0.4.0, and [runs-of-0.5.0](runs-of-0.5.0.md) what their fixes cost.
-[bugs-of-0.9.1](bugs-of-0.9.1.md) and [bugs-of-0.9.2](bugs-of-0.9.2.md) say which bugs those releases fix, and which they leave.
+[bugs-of-0.9.1](bugs-of-0.9.1.md), [bugs-of-0.9.2](bugs-of-0.9.2.md) and [bugs-of-0.9.3](bugs-of-0.9.3.md) say which bugs those releases fix, and which they leave.
 
 ## The log
 
@@ -122,6 +122,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [review](review.md) | the code, read against what it relies on |
 | [changed-tests](changed-tests.md) | the tests that fixes changed, checked for their strictness |
 | [promises-in-the-docs](promises-in-the-docs.md) | where the docs promised less than the contract, or disagreed |
+| [leads-on-pairing](leads-on-pairing.md) | suspected faults of the two sides that needed no fix |
+| [seen-once](seen-once.md) | failures that were never explained, and the tries to repeat them |
 | [limits-of-0.9.2](limits-of-0.9.2.md) | which of the stated limits are bugs, and the fixes left to try |
 | [one-node](one-node.md) | one node of each role is measured at its full-scale size, among stand-ins |
 | [cold-start](cold-start.md) | reads in a cluster's first seconds were slow on a starved machine |

@@ -3,6 +3,8 @@
 The docs and the journal state limits that excuse a loss, a wrong answer or an outage. This page holds each against the project's brief and its outside contract.
 **The verdicts are a model's, by reading.** It wrote none of the code, and ran nothing. It read the docs and the journal, and the code only for rollbacks, mismatches and enabling a view. No fix below has been tried unless its row says so.
 
+[Release 0.9.3](bugs-of-0.9.3.md) has since fixed or tried most of them.
+
 The K and W numbers come from two lists that were made for 0.9.0, and are not those of [the earlier page](promises-in-the-docs.md). A limit with several parts is under its worst verdict.
 
 ## Bugs with a fix left to try

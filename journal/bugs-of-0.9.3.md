@@ -1,0 +1,53 @@
+# What 0.9.3 does about the bugs of 0.9.2
+
+Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHANGELOG.md). This page lists all others that are known. The README's [known issues](../README.md#known-issues) name their tests.
+[What the fixes cost](runs/cost-of-0.9.3.md) and [the fault runs](runs/faults-of-0.9.3.md) have pages of their own. The K and W numbers are those of [the stated limits](limits-of-0.9.2.md).
+
+## Tried and failed
+
+| bug | the try |
+| --- | --- |
+| [Old short texts](bugs/purge-leaves-a-short-text.md) | A form whose hash the log finds by guessing was built. It stopped exports, and was taken back |
+| [Control's old disks reorder events abroad](bugs/controls-old-disks-reorder-events-abroad.md) | Three tries. One mends a part, and neither script passes |
+| [A refill stalls the survivor](bugs/refill-stalls-the-survivor.md) | Its events now come in steps. No write is refused any more, but two reads timed out in the script |
+
+## Fixed in part
+
+| bug | what is left |
+| --- | --- |
+| [A copy of a cluster acts on its original](bugs/copy-of-a-cluster-acts-on-the-original.md) | Copies of a stopped original can look exactly like its restart. [A refilled side](bugs/side-refilled-after-the-upgrade-counts-as-a-copy.md) with an archive of its own can need its claims deleted |
+| [A stale refill](bugs/stale-refill-passes-for-a-new-one.md) | An order that its source never heard of, and one stale order in 32,768 |
+| Destroyed last records | A gap that ends at a new term, or at an older file's end |
+| [A wrong list copy serves on](bugs/wrong-list-copy-serves-on.md) | A node that always builds wrongly, and the time until a witness returns |
+| [Old totals](bugs/old-totals-fail-every-reshard.md), [and their excuse](bugs/resumed-backfill-cuts-over-with-wrong-totals.md) | They stay until a verification, and old copies that serve cannot outvote a current one |
+| [Erasure's deadlines](bugs/erasure-misses-its-deadlines.md) | A damaged unused file needs an operator |
+| [Chosen marks](bugs/chosen-id-hides-a-post-from-a-refresh.md), [fast clocks](bugs/fast-clocks-make-a-refresh-skip-posts.md) | Marks during an upgrade, and nearly all clocks being wrong |
+| [A friend's 409 hides a loss](bugs/friends-409-hides-a-batchers-loss.md) | A read of another actor's home feed with no viewer |
+| [Costly live posts](bugs/costly-live-posts-fail-reads.md) | Mirrored posts are still weighed by number |
+| [Loosened bounds](bugs/loosened-bounds-hid-slow-calls.md) | Costly follows, and a move's acknowledgements, miss the restored ones |
+
+## Weighed, and not built
+
+- [The order after `abandon`](bugs/abandon-shows-events-past-a-gap.md). Two demands conflict, and an `abandon` in two steps is left to try.
+- [An export repeats an implied delete](bugs/erased-post-outlives-its-delete.md), and [a needless 409](bugs/quiet-side-put-back-gives-a-needless-409.md). Each design was worse than the bug.
+- [A silent archive holds a batcher](bugs/silent-archive-holds-a-batchers-fresh-events.md). Both designs would fail writes that succeed today.
+- Views beside old nodes abroad (W30), and an added copy that makes its node unready. Each needs a new record in control.
+- Slow links, a small MTU on one link, and fair shares behind a proxy (W15).
+- Copies that have no witness (K10), the sums of a second move (K46), and a tie in a serving view (K47).
+
+## No fix is possible
+
+[The stated limits](limits-of-0.9.2.md#no-fix-is-possible) and [the list of 0.9.2](bugs-of-0.9.2.md#argued-to-have-no-fix) have these.
+
+## Not reached
+
+- [The public hashes of `likes`](bugs/chosen-ids-make-work-quadratic.md#what-is-left), a deeper loss after another process's 409, [a starved node](bugs/starved-node-gets-the-most-cuts.md), and a second move's cutover by shard (W18).
+- [A move's rare stalls](bugs/deleted-files-stall-acknowledgements.md), and [a cluster's first reads](bugs/first-reads-of-a-cluster-are-slow.md), which keep `chaos` out of CI.
+- The two limits of upgrades from old releases (K13 and K60), and those that need speed work.
+- A feed behind millions of deleted entries (K59), which a test did not reproduce. [What was seen only once](seen-once.md) stays unexplained.
+- Leads, from reading:
+  - `ControlClocks` never drops the clock of a dead replica, so two slow ones abroad could make refreshes repeat.
+  - A leader of 0.9.2 does not clear a refill's mark, so a later one could call off a sound refill. `refill --from-stopped` on early copies may stand still.
+  - If a list node dies before it has freed a doubted copy, `start` cannot end the outage. With the archive down, that copy's replay may not end.
+  - `RefillSteps` waits up to 5 s for a frozen replica.
+  - After a restore with the other side silent, lost deletes are saved so slowly that an export may give up.

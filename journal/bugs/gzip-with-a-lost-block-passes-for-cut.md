@@ -6,7 +6,8 @@ An independent test of the unreleased fixes for 0.9.3, by a model.
 
 ## How it showed
 
-One block of 4 KiB near the end of a whole export read as zeros. `import --partial` saved events that nobody had sent.
+In a model of the check with zlib, one block of 4 KiB near the end of a whole export was zeroed. In 157 of about 23,000 cases, the file passed for one that is only cut short.
+None of those gave a garbled event that was valid, so **no harm was shown on the real command.**
 
 ## Cause
 
@@ -18,4 +19,4 @@ A sector of zeros in the last MiB counts as damage. The decoder stops by itself 
 
 ## Test
 
-`GzipEndingTest`, and `faults/gzip_with_a_lost_block_saves_garbled_events.py`.
+`GzipEndingTest`. The test's own script was not kept, since its search for a harmful case finds none.

@@ -1,6 +1,6 @@
 # Old log disks answer readers while the newest come back
 
-This bug is **open**.
+This bug is fixed for replicas that took part in the stop and know that they are short. "What remains" lists the others.
 
 ## Found by
 
@@ -23,9 +23,22 @@ The seed passes if replicas refuse `saved`, in those seconds alone, unless `Witn
 - A sound follower that lags by one entry is short too, as one was in the same run. Reads would then stall in plain use, or with one node down.
 - `Provenance.proveLoss` asks short replicas with the same call. Without their answers, a side that has lost events would never stop.
 
-An untried design has a replica that has seen a stop refuse readers until the witnesses confirm it. That must outlast a restart, and `proveLoss` needs a question of its own that works beside earlier releases.
-By reading, putting back the log's disks before control's, or all at once, avoids the bug.
+## Fix
+
+A replica that has the mark `in-stopped-group` refuses `saved`, `own_writes` and lookups of events unless `Witnesses.confirm` holds. The mark already outlasts a restart, and goes once the witnesses confirm the log. A side that never stopped has no mark, and behaves as before.
+
+`proveLoss` sets a new last field of `saved`, and is answered as before. The caller's node could not tell it from a reader, since one node may run both a gateway and a log replica.
+
+## Cost
+
+After a stop, a restarted replica answers readers only once control has answered it. A leader of an earlier release does not send the field, so marked replicas take its proof for a read and refuse it.
+
+## What remains
+
+These cases come from reading the code, and none has been shown. An old replica still answers if it runs a release up to 0.9.2, or was down for the whole stop.
+So does one that has not restarted, last heard from control's old disks, and has not been told of the missing events by the other side. The runbook therefore says to put back the log's disks before control's.
 
 ## Test
 
-`LostDisksTest.replicasThatAreKnownToBeShortTellNoReaderHowFarTheLogIsSaved` is marked as expected to fail.
+`LostDisksTest.replicasThatAreKnownToBeShortTellNoReaderHowFarTheLogIsSaved` now has control stop and serve again, as in the seed, with and without a restart of the replicas. Its first form had no stop, and so asked for the unsafe rule above.
+`replicasThatLackNothingAnswerReadersAfterAStop` shows that sound replicas go on.

@@ -57,7 +57,7 @@ Seed 8046 failed at 894e3ba1, since a refill brought the survivor a purged text.
 
 | commit | seeds, in full | kind | result |
 | --- | --- | --- | --- |
-| 3ba1d4ed | -1000000009023 to -1000000009000 | overlapping, with an archive | 23 passed. In -1000000009011, [old log disks gave stale reads and short exports](../bugs/old-log-disks-answer-while-the-newest-come-back.md), which is **open** |
+| 3ba1d4ed | -1000000009023 to -1000000009000 | overlapping, with an archive | 23 passed. In -1000000009011, [old log disks gave stale reads and short exports](../bugs/old-log-disks-answer-while-the-newest-come-back.md), which a later commit fixes for that seed |
 | dc1eb854 | 910000 to 910015 | plain | all 16 passed |
 | c8e3d0da | 1000000009100 to 1000000009107 | overlapping | all 8 passed |
 

@@ -254,7 +254,7 @@ public final class Provenance {
     loop.call(
         node,
         LogApi.SAVED,
-        new LogApi.SavedQuery(partition.number()),
+        new LogApi.SavedQuery(partition.number(), false, true),
         TIMEOUT,
         saved -> {
           if (saved.homePosition() < seen) {

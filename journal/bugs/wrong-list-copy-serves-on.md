@@ -20,7 +20,7 @@ Before a cutover, a list copy that no row copy agrees with is freed in the recor
 A rollback that went without a comparison keeps the verified row copies. The shard shows as `idle`, and is compared when one of them is back. A mismatch then puts it on hold, so that the earlier rollback does not erase the finding.
 The copies are given up at a rebalance, or after an hour in which none was live. No record has a new field. A leader of 0.9.2 frees the witnesses, and if it takes over just as a list copy is freed, a `start` or `rollback` brings that copy back.
 
-It costs availability. Row copies that are all wrong now stop their shard's reads for one replay of the list copy. Dead witnesses hold up a new view for up to an hour.
+It costs availability. Row copies that are all wrong now stop their shard's reads for one replay of the list copy. This fix caused two bugs, which are fixed too: [dead witnesses held up a new view](dead-witnesses-hold-up-a-new-view.md), and [a mismatch in a new view stopped reads](new-views-mismatch-frees-the-serving-list-copy.md).
 
 | weighed | why not |
 | --- | --- |

@@ -206,6 +206,11 @@ public record Shard(
     return wish.goal() == Goal.LIST && !isOnRowStore();
   }
 
+  /** Whether a rollback has kept the row copies. They can serve only after a new verification. */
+  public boolean rowsAreOnlyWitnesses() {
+    return hasGoneBack() && phase == Phase.VERIFYING;
+  }
+
   /** The row copies that must answer no reads until a verification has passed them. */
   public long barred() {
     return rowsAreRead() ? held & ROWS & ~check.verified() : 0;

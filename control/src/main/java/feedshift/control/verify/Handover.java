@@ -15,7 +15,7 @@ import java.util.Map;
 public final class Handover {
   private static final long WITNESS_PATIENCE_MILLIS = 10_000;
 
-  /** Copies on nodes that never return would hold up a new view for ever. */
+  /** Copies on nodes that never return would stay in the plan for ever. */
   private static final long KEPT_MILLIS = 3_600_000;
 
   private final Fleet fleet;

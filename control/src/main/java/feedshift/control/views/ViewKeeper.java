@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * OFF       -> SERVING    the cluster file names it, and the data center has made no cut yet
  * OFF       -> BUILDING   a command or the cluster file names it
- * BUILDING  -> VERIFYING  it keeps up on every node that holds a copy
+ * BUILDING  -> VERIFYING  it keeps up on every node that holds a copy, other than a witness
  * VERIFYING -> SERVING    a verification has covered it in every row copy that had passed one
  * </pre>
  *
@@ -130,11 +130,16 @@ public final class ViewKeeper {
     return wait;
   }
 
+  /** A witness may never return. If it does, it builds the view before it is compared. */
+  private static long awaited(Shard shard) {
+    return shard.rowsAreOnlyWitnesses() ? shard.holders() & Shard.LIST : shard.holders();
+  }
+
   private Wait awaitBuilds(View view, Store store, int number) {
     Fleet fleet = store.fleet;
     Shard shard = store.shards[number];
     long behind =
-        shard.holders()
+        awaited(shard)
             & fleet.on(number, node -> buildOn(node, view).noneMatch(ViewApi.Build::keepsUp));
     if (behind == 0) {
       return Wait.NONE;
@@ -166,7 +171,7 @@ public final class ViewKeeper {
     Fleet fleet = store.fleet;
     Shard shard = store.shards[number];
     Shard.Check check = shard.check();
-    long rows = Shard.ROWS & shard.holders();
+    long rows = Shard.ROWS & awaited(shard);
     // A mismatch can end the trust in every copy, and the view may be its cause.
     if (rows != 0 && !check.fault().isEmpty()) {
       return new Wait("shard " + number + ": " + check.fault(), true);

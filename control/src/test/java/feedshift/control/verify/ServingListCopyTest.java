@@ -9,8 +9,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.control.Bench;
 import feedshift.core.api.ControlApi.Action;
+import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.ShardState;
+import feedshift.core.api.ViewApi;
+import feedshift.core.config.View;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -126,6 +130,63 @@ class ServingListCopyTest {
     bench.runUntil(ShardState.MOVED);
   }
 
+  @Test
+  void aNewViewDoesNotWaitForWitnesses() {
+    returnWitnessesWithoutAView();
+    assertServesOn();
+    bench.runUntil(this::areRowCopiesFreed);
+  }
+
+  @Test
+  void witnessesAreComparedOnceTheyHaveBuiltTheViewThatTheyMissed() {
+    returnWitnessesWithoutAView();
+    bench.store(LIST).damage(SHARD);
+    bench.runUntil(this::servesRightly);
+    assertThat(bench.shard(SHARD).mismatch()).contains("list-4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void witnessesDoNotTakeOverWithoutTheViewThatTheyMissed(boolean isListLost) {
+    returnWitnessesWithoutAView();
+    int digests = bench.store(ROW_A).digests;
+    if (isListLost) {
+      bench.frozen.add(LIST);
+    }
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shardsOnRowStore() > 0, 60_000);
+    assertThat(bench.store(ROW_A).serves(SHARD)).isTrue();
+    assertThat(bench.store(ROW_A).digests).isGreaterThan(digests);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itServesOnThroughAMismatchInAViewThatDoesNotServeYet(boolean areRowsWrong) {
+    hold();
+    bench.stores.values().forEach(store -> store.hasFaultsOnlyInNewView = true);
+    (areRowsWrong ? ROW_NODES : List.of(LIST)).forEach(node -> bench.store(node).damage(SHARD));
+    enableLikes();
+    assertServesOn(() -> bench.store(LIST).serves(SHARD));
+    assertThat(bench.shard(SHARD).state()).isEqualTo(ShardState.FAILED);
+    assertThat(bench.status().of(View.LIKES).phase()).isEqualTo(ViewApi.Phase.VERIFYING);
+  }
+
+  private void enableLikes() {
+    ViewApi.Build build = new ViewApi.Build(View.LIKES, 1, true, new int[0], "");
+    bench.stores.values().forEach(store -> store.builds = List.of(build));
+    bench.commands(Command.enable(View.LIKES, "test"));
+  }
+
+  private void returnWitnessesWithoutAView() {
+    rollBackWithoutRowNodes(true);
+    enableLikes();
+    bench.runUntil(() -> bench.status().of(View.LIKES).phase() == ViewApi.Phase.SERVING);
+    assertThat(areRowCopiesFreed()).isFalse();
+    // A copy that lacks a serving view reports as a new one does: not built, and not vouched for.
+    ROW_NODES.forEach(bench::restart);
+    bench.frozen.clear();
+  }
+
   private void rollBackWithoutRowNodes(boolean isFinished) {
     bench.command(Action.START);
     bench.runUntil(ShardState.MOVED);
@@ -161,9 +222,13 @@ class ServingListCopyTest {
   }
 
   private void assertServesOn() {
+    assertServesOn(this::servesRightly);
+  }
+
+  private void assertServesOn(BooleanSupplier serves) {
     long end = bench.now + 10_000;
     bench.runUntil(() -> {
-      assertThat(servesRightly()).isTrue();
+      assertThat(serves.getAsBoolean()).isTrue();
       return bench.now >= end;
     });
   }

@@ -9,6 +9,7 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 | --- | --- |
 | [Old short texts](bugs/purge-leaves-a-short-text.md) | A form whose hash the log finds by guessing was built. It stopped exports, and was taken back |
 | [Control's old disks reorder events abroad](bugs/controls-old-disks-reorder-events-abroad.md) | Three tries. One mends a part, and neither script passes |
+| [A second 409 after another user's note](bugs/one-users-note-gives-another-a-second-409.md) | **This is new in 0.9.3.** The fix for a hidden loss causes it, and stays, since that bug was worse. The one try hid the loss again |
 | [A refill stalls the survivor](bugs/refill-stalls-the-survivor.md) | Its events now come in steps. No write is refused any more, but two reads timed out in the script |
 
 ## Fixed in part

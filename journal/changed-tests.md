@@ -197,12 +197,13 @@ A model that wrote none of these changes judged each changed or removed line by 
 
 ## Release 0.9.3
 
-These verdicts are a second reader's, a model that wrote none of the changes. It read them from f2695522 up to ef9ddda3, and ran only the script for nginx.
+These verdicts are from two second readers, models that wrote none of the changes. The first read from f2695522 up to ef9ddda3, and ran only the script for nginx.
+The other read [the later changes](#later-changes), ran nothing, and brought the first two rows up to date.
 
 | test | change | verdict |
 | --- | --- | --- |
-| `InputFilesTest`, the cut gzip file | requires only the whole members before the cut, where it required every whole line | **weaker, and not justified.** It ends [a garbled event](bugs/torn-gzip-piece-saves-a-garbled-event.md), but drops a salvage that the manual promised. The old case should return, beside the new one for bytes after a cut |
-| `ShortTextsTest` | an upgraded cluster must erase the short text, where it had to keep its purge from being `done` | stricter on the outcome, and justified. But **two checks are gone:** that the status tells of a text that has to stay, and that other users' texts go meanwhile. A text still has to stay while a log node is old or away. No test has that state, and [the second check no longer holds in it](#the-erased-form-of-old-short-texts) |
+| `InputFilesTest`, the cut gzip file | for a while required only the whole members before the cut, which was weaker and not justified. It requires every whole line again | as strict, since the case of 0.9.2 is back unchanged. A new case covers [bytes after a cut](bugs/torn-gzip-piece-saves-a-garbled-event.md) |
+| `ShortTextsTest` | for a while required that an upgraded cluster erases the short text, and lacked two checks. [That fix was taken back](#the-erased-form-of-old-short-texts) | as strict, since the case of 0.9.2 is back unchanged: the status must tell of a text that has to stay, and other users' texts must go meanwhile |
 | `batcher.test.js`, a loss is in an actor's tokens | calls `noteLossHeard` for user 2 before user 1's refused read, and no longer after it | **weaker.** In the old order, user 1 now gets a second 409, although the guide says that their home feed needs no further call. That is justified, since the client cannot tell that order from [one that hid a loss](bugs/friends-409-hides-a-batchers-loss.md). A new case requires that 409 |
 | control's `Bench.checkNeededCopiesAreKept` | a failed shard may lack its disputed list copy until that is a holder again | **weaker,** and justified, since [that copy must stop answering](bugs/wrong-list-copy-serves-on.md). The excuse is wider than the fix: it has no time limit, and holds if a row copy agrees or for a second replay. Only `ServingListCopyTest` checks those three |
 | `shipped_nginx_counts_new_events_as_duplicates` | a real cluster with two log nodes down replaces the stand-in gateways | as strict, and justified, since the fix is partly in the gateway. The receipts must still add up to the new events. It passes now, and fails on 0.9.2 with 26 saved of 50. The old script would still fail, and so would a gateway of 0.9.2 behind the new file |
@@ -217,17 +218,37 @@ These verdicts are a second reader's, a model that wrote none of the changes. It
 | `StaleRefillTest` | its two expected failures must now pass, with more cases and checks | stricter |
 | `TwoSides`, `FakeStore`, `TestGroup`, `SimObjectStore`, `stand_in_gateways_lib` and all other changed tests | gain cases, or follow new fields and calls | as strict. The old cases keep their steps, seeds and assertions |
 
+### Later changes
+
+These are the changes from ef9ddda3 up to 9c33ae46, and those that come with the fix for [old log disks that answer readers](bugs/old-log-disks-answer-while-the-newest-come-back.md). That fix was read before it was merged.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `Purges.await`, `SidesStory` and `Cluster`, with the new `LostClaims` | the simulated operator deletes a side's claims if a purge asks for it, after a lone side's old disks have renewed them. Such a purge had to end by itself | **weaker.** [Seed -1000000008051](runs/overlapping-procedures.md#a-purge-that-rightly-waited) passes by this step, and the product is unchanged. It is justified, with [some reservations](#the-deletion-of-claims) |
+| `LostDisksTest`, replicas that are known to be short | is no longer expected to fail, but control now stops and serves again first, with and without a restart of the replicas | **weaker in its steps,** and stricter in its checks. The old form would still fail. The stop is justified, since the failing seed had one, and a replica that merely lags is short too. But no test now shows what remains, such as a replica that missed the stop. It checks only `saved`, though the fix also covers own writes and lookups |
+| `ErasedTextTest`, a text that was saved without room | is deleted, with the erased form that it tested | **weaker than at ef9ddda3,** and the same as in 0.9.2. It is justified. The bug is a known issue again, and `purge_leaves_short_texts_of_an_earlier_release` is back among the open scripts |
+| `gzip_with_a_lost_block_saves_garbled_events` | was adopted and then dropped | no check is lost. By [the bug's record](bugs/gzip-with-a-lost-block-passes-for-cut.md), its search finds no harmful file, so it ends before any import. That search uses only zlib, so no fix can affect it. `GzipEndingTest` checks the rule on random bytes, and not through a real import |
+| `SecondMoveTest` | its case of a source with only old copies is no longer expected to fail, and must also reach `failed`. This came before ef9ddda3 | stricter, with the same steps and 20 s. The cases of 0.9.2 are unchanged |
+| `CopiedClusterTest` | gains three cases. A pause moves into a helper, and an earlier release's probes all go through the first log node's connection | as strict. The old cases keep their 75 s, the probes' keys and bytes, and their assertions |
+| `BatcherOutageTest`, `ScriptedGateway` | the archive's refusal comes as 429 as well as 503 | stricter |
+| `faults/open.txt` | four scripts leave the list, and four enter it | stricter for those that leave. Those that enter are in the README's known issues |
+| `ShrinkerTest`, `ServingListCopyTest`, the log's `TestCluster` and all other changed tests | gain cases, of which some show open bugs, or share a helper with a new case | as strict. The old cases keep their steps, limits, seeds and assertions |
+
+### The deletion of claims
+
+The step is justified, since the nodes cannot tell this state from a drill beside a restored original. Taking the claims by themselves could then destroy the original's posts.
+It draws no random number. A purge still has five minutes, and the search for texts after it is unchanged. A wait for claims still fails a run in which no lone side's old disks have left it fewer than two owners.
+
+- The excuse is wider than its cause. Once it holds, each side may have its claims deleted once, at any later time in the run and whatever made it ask. That could hide a second fault.
+- The sentence in `docs/archive.md` that names this case is new in 0.9.3. Deleted texts stay in the archive until an operator acts, with no deadline, and the README's known issues did not list that at 9c33ae46. `LostClaimsTest` shows the wait.
+
 ### The erased form of old short texts
 
-The second reader finds [this form](bugs/purge-leaves-a-short-text.md) **within the contract, though it keeps nothing secret.** The text's bytes are overwritten, and what stays follows from the hash and the CRC that every erased event keeps.
-So it tells no more than the other forms do. But the journal's first objection is true in practice: `TinyText` itself works the exact text out in about a millisecond, and the CRC alone gives a text of up to 4 bytes.
-The contract lets "a hash" stay, and does not name the CRC, which makes any search 2^32 times shorter.
+[This form](bugs/purge-leaves-a-short-text.md) was **taken back before the release** (36e181bc). The first reader had found it within the contract, though it kept nothing secret: a log node worked the exact text out in about a millisecond.
+By reading, one old or absent replica also stopped a whole pass at the first such text, so that later texts of any length stayed too. As in 0.9.2, a purge now erases everything else, and is never `done` while such a text stays.
 
-`docs/erasure.md` admits that such a text is found in under a second, and `done` is true in that sense. A pass of 0.9.2 that left a text no longer counts. Two statements on that page are not quite so:
-
-- **"The other nodes erase meanwhile" has a second exception.** A replica first asks whether it may write this form when it meets such a text, and all of the partition's replicas in both data centers must then answer with 0.9.3.
-  If one is old or away, the pass stops there, and later texts of any length stay too, with no deadline. Release 0.9.2 went on. The purge rightly stays `running` and says why, but the contract's 8 days can be missed on healthy nodes. This was read in the code, and not run.
-- The checksum does not stay "since the cluster must still tell a resend from other content". It stays so that replicas can erase in place. With it, any text of 8 bytes takes only 2^32 guesses, however many values it could have.
+One finding holds for the other erased forms too. The contract lets "a hash" stay, and does not name the CRC, which makes any search 2^32 times shorter.
+`docs/erasure.md` now says why the checksum stays, and that any text of up to 8 bytes can be found.
 
 ### A falling backlog as gain
 

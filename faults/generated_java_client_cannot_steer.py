@@ -9,6 +9,9 @@ import subprocess
 
 from clients_lib import CONTROL, main, warm
 
+# Scripts have no network, so this is the plugin that the system tests have fetched.
+COPY = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy"
+
 
 def sh(*command, **more):
     r = subprocess.run(command, capture_output=True, text=True, **more)
@@ -22,7 +25,7 @@ def body(c):
     document, client, libraries = (os.path.join(c.top, name) for name in ("api.json", "client", "libraries"))
     with open(document, "w") as f:
         json.dump(c.get("/openapi.json")[1], f)
-    sh("mvn", "-B", "-q", "dependency:copy", "-Dartifact=org.openapitools:openapi-generator-cli:7.27.0", "-DoutputDirectory=" + c.top, cwd=c.top)
+    sh("mvn", "-B", "-q", COPY, "-Dartifact=org.openapitools:openapi-generator-cli:7.27.0", "-DoutputDirectory=" + c.top, cwd=c.top)
     sh("java", "-jar", os.path.join(c.top, "openapi-generator-cli-7.27.0.jar"), "generate", "-g", "java", "-i", document, "-o", client)
     sh("mvn", "-B", "-q", "-f", client, "compile", "dependency:build-classpath", "-Dmdep.outputFile=" + libraries)
     with open(libraries) as f:

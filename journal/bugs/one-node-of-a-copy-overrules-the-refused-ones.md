@@ -16,6 +16,8 @@ It was a hole in [the fix for such copies](copy-of-a-cluster-acts-on-the-origina
 
 No node makes a first claim while a log node of its data center has a refusal. It also watches the probes of peers that do not answer, and starts its 75 seconds again when one changes. And it makes no claim while it is alone, since its peers may only be slow to start.
 
+At first, a drill's refusals also held its original back when that was upgraded later. The script `upgraded_copy_erases_the_originals_posts` showed it. So a refusal no longer counts if the node of that name says that it has found no sign of being a copy (`thatRefusalDoesNotHoldTheOriginalBack`).
+
 A node with a new name or an empty disk is no sign of a copy. It stores another kind of object, which holds back no peer, so a replacement during an upgrade needs no step.
 
 If an operator copies one log node's folder to a new disk during the upgrade from 0.9.1 or earlier, its data center now needs its claims deleted. The purge and a metric say so.

@@ -131,6 +131,20 @@ class CopiedClusterTest {
   }
 
   @Test
+  void thatRefusalDoesNotHoldTheOriginalBack() {
+    var original = stopAsAnEarlierRelease();
+    run.restartOn(original);
+    probeAsAnEarlierRelease(run.cluster().nodes(EAST, Role.LOG)[2]);
+    run.seconds(2);
+
+    run.restartOn(original);
+    run.seconds(2);
+    skip(75, run.cluster().all());
+    run.seconds(8);
+    assertThat(claimsOf(EAST)).isEqualTo(3);
+  }
+
+  @Test
   void aCopyClaimsNothingWhileANodeThatItLacksRunsInTheOriginal() {
     run.restartOn(stopAsAnEarlierRelease());
     int lacking = run.cluster().nodes(EAST, Role.LOG)[2];

@@ -43,8 +43,12 @@ public final class ClaimKeeper {
   public static final Method<Method.None, Standing> ASK =
       Method.of(237, "owns_archive", Method.None.class, Standing.class);
 
-  /** The founding is as in a {@link Claim}. Release 0.9.2 gives no runs. */
-  public record Standing(boolean isOwner, long founding, List<Run> runs) {}
+  /**
+   * The founding is as in a {@link Claim}. Release 0.9.2 ends after it.
+   *
+   * @param looksOriginal whether it awaits its first claim, and has found no sign of being a copy
+   */
+  public record Standing(boolean isOwner, long founding, List<Run> runs, boolean looksOriginal) {}
 
   /**
    * The highest stamp that this data folder has used, and the runs that it knows, its own first.
@@ -54,7 +58,7 @@ public final class ClaimKeeper {
   private record Owner(int node, boolean isAbroad, long founding, List<Run> runs) {}
 
   /** The owners in both data centers, and all log nodes at home that have answered. */
-  private record Answers(List<Owner> owners, Set<Integer> atHome) {}
+  private record Answers(List<Owner> owners, Set<Integer> atHome, Set<Integer> lookOriginal) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ClaimKeeper.class);
   private static final String FOLDER = "archive-claim";
@@ -86,6 +90,7 @@ public final class ClaimKeeper {
   private volatile long runId;
   private volatile long founding = Long.MAX_VALUE;
   private volatile boolean hasFolder;
+  private volatile boolean looksOriginal;
   private int refusedRounds;
 
   private ClaimKeeper(Host host, Layout layout, Archive archive) {
@@ -110,7 +115,11 @@ public final class ClaimKeeper {
         ASK,
         (_, _) ->
             CompletableFuture.completedFuture(
-                new Standing(archive.isOwned(), keeper.founding, keeper.saved.runs())));
+                new Standing(
+                    archive.isOwned(),
+                    keeper.founding,
+                    keeper.saved.runs(),
+                    keeper.looksOriginal)));
     keeper.loop.execute(keeper::round);
   }
 
@@ -223,7 +232,7 @@ public final class ClaimKeeper {
   }
 
   private CompletableFuture<Answers> askAll() {
-    Answers answers = new Answers(new ArrayList<>(), new TreeSet<>());
+    Answers answers = new Answers(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
     CompletableFuture<?>[] calls =
         Arrays.stream(Dc.values())
             .flatMapToInt(dc -> Arrays.stream(layout.nodes(dc, Role.LOG)))
@@ -244,6 +253,9 @@ public final class ClaimKeeper {
         it -> {
           if (it.isOwner()) {
             answers.owners().add(new Owner(node, isAbroad, it.founding(), it.runs()));
+          }
+          if (it.looksOriginal()) {
+            answers.lookOriginal().add(node);
           }
           call.complete(!isAbroad && answers.atHome().add(node));
         },
@@ -269,13 +281,18 @@ public final class ClaimKeeper {
     return renew(found, owners) ? Ownership.OWNED : Ownership.FOREIGN;
   }
 
-  /** One node that has found its folder to be a copy speaks for its whole data center. */
+  /**
+   * One node that has found its folder to be a copy speaks for its whole data center. A refusal in
+   * the name of a node that has found no such thing is another cluster's.
+   */
   private Ownership judgeFirstClaim(Claim own, Answers answers) {
     Ownership verdict = judgeOwnFolder(own, answers.atHome());
     if (verdict != Ownership.OWNED && !isNewSideOfOwners(own, answers.owners())) {
       return verdict;
     }
     return Arrays.stream(layout.nodes(home, Role.LOG))
+            .filter(node ->
+                node == host.node() ? !looksOriginal : !answers.lookOriginal().contains(node))
             .anyMatch(node -> own.rivalIn(notice(node, REFUSED)) != null)
         ? Ownership.FOREIGN
         : Ownership.OWNED;
@@ -287,6 +304,7 @@ public final class ClaimKeeper {
       return isUnproven(own) ? Ownership.FOREIGN : Ownership.OWNED;
     }
     Ownership verdict = earlierOwner.judge(answering);
+    looksOriginal = verdict != Ownership.FOREIGN;
     if (verdict == Ownership.FOREIGN) {
       own.putIn(notice(host.node(), hadLog && earlierOwner.knewThisNode() ? REFUSED : UNPROVEN));
       save(new Saved(1, List.of()));

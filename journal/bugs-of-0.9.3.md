@@ -18,6 +18,8 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 | --- | --- |
 | [A copy of a cluster acts on its original](bugs/copy-of-a-cluster-acts-on-the-original.md) | Copies of a stopped original can look exactly like its restart. [A refilled side](bugs/side-refilled-after-the-upgrade-counts-as-a-copy.md) with an archive of its own can need its claims deleted |
 | [A stale refill](bugs/stale-refill-passes-for-a-new-one.md) | An order that its source never heard of, and one stale order in 32,768 |
+| [Old log disks answer readers](bugs/old-log-disks-answer-while-the-newest-come-back.md) | Replicas that did not see the stop, or run an earlier release |
+| [A new view's mismatch](bugs/new-views-mismatch-frees-the-serving-list-copy.md) | A rollback forgets it |
 | Destroyed last records | A gap that ends at a new term, or at an older file's end |
 | [A wrong list copy serves on](bugs/wrong-list-copy-serves-on.md) | A node that always builds wrongly, and the time until a witness returns |
 | [Old totals](bugs/old-totals-fail-every-reshard.md), [and their excuse](bugs/resumed-backfill-cuts-over-with-wrong-totals.md) | They stay until a verification, and old copies that serve cannot outvote a current one |
@@ -50,5 +52,6 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
   - `ControlClocks` never drops the clock of a dead replica, so two slow ones abroad could make refreshes repeat.
   - A leader of 0.9.2 does not clear a refill's mark, so a later one could call off a sound refill. `refill --from-stopped` on early copies may stand still.
   - If a list node dies before it has freed a doubted copy, `start` cannot end the outage. With the archive down, that copy's replay may not end.
+  - A copy whose archive briefly hides its objects could take the claims for deleted.
   - `RefillSteps` waits up to 5 s for a frozen replica.
   - After a restore with the other side silent, lost deletes are saved so slowly that an export may give up.

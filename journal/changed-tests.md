@@ -242,6 +242,10 @@ It draws no random number. A purge still has five minutes, and the search for te
 - The excuse is wider than its cause. Once it holds, each side may have its claims deleted once, at any later time in the run and whatever made it ask. That could hide a second fault.
 - The sentence in `docs/archive.md` that names this case is new in 0.9.3. Deleted texts stay in the archive until an operator acts, with no deadline, and the README's known issues did not list that at 9c33ae46. `LostClaimsTest` shows the wait.
 
+### The script for generated clients
+
+`generated_java_client_cannot_steer` now names the version of the Maven plugin that copies the generator. A third reader, a model, finds it **as strict, and justified.** It noted that the script still needs what `GeneratedClientsIT` has fetched.
+
 ### The erased form of old short texts
 
 [This form](bugs/purge-leaves-a-short-text.md) was **taken back before the release** (36e181bc). The first reader had found it within the contract, though it kept nothing secret: a log node worked the exact text out in about a millisecond.
@@ -257,4 +261,4 @@ The new measure asks that the backlog shrinks each second by half a second of th
 A standstill of 3 s still gives 503, and answers carry `Feedshift-Behind` throughout.
 
 If gain means the age of what is shown, the fix is outside the rule. In one case of `CatchUpTest`, that age grows from 60 to 120 s while the side serves.
-So the fix eased the criterion, and made nothing faster. `docs/guarantees.md` states both measures, but the README and the contract do not.
+So the fix eased the criterion, and made nothing faster. `docs/guarantees.md` and the README state both measures, but the contract does not.

@@ -21,4 +21,4 @@ Posts are now skipped only if the gateway, control's leader and five of the six 
 
 ## Test
 
-`RefreshTest.soMayAllClocksOfASide`.
+`RefreshTest.soMayAllClocksOfASide`. `soMayAllClocksButOneOfControls` shows what is left, and is expected to fail.

@@ -35,7 +35,7 @@ After a stop, a restarted replica answers readers only once control has answered
 
 ## What remains
 
-These cases come from reading the code, and none has been shown. An old replica still answers if it runs a release up to 0.9.2, or was down for the whole stop.
+These cases come from reading the code. `LostDisksTest.norDoThoseThatWereDownForTheWholeStop` shows one, and is expected to fail. An old replica still answers if it runs a release up to 0.9.2, or was down for the whole stop.
 So does one that has not restarted, last heard from control's old disks, and has not been told of the missing events by the other side. The runbook therefore says to put back the log's disks before control's.
 
 ## Test

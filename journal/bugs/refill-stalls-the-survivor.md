@@ -29,6 +29,7 @@ In one run of the script, with 853,050 posts and two cores for each side, the ca
 - Two reads of that run timed out after 2 s, 19 s apart, so the script still fails. Their cause was not traced.
 - A carried event that the survivor had saved too loses its offset. No later note of its partition is then proven, and the rest enters in one cut. The attempt below kept such events as twins.
 - So do events that no note covers: those of a partition under an earlier release, or saved after control was lost.
+- A refilled log replica that is frozen delays the steps by 5 s. No read fails meanwhile, as `RefillStepsTest` shows. The wait stays, since that replica may have the only notes.
 
 ## Earlier attempts
 

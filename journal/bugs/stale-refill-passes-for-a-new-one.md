@@ -33,7 +33,9 @@ Having the command repeat its word to the source was not built, because a refill
 - The hash has 15 bits, so one stale order in 32,768 passes as before.
 - **One case is open.** The source's state does not change if an operator undoes an order that it never heard of, by putting the earlier disks back. Copies that hold such an order still carry it out.
   Calling orders off at each restart of the peer would also hit a refill that is ordered just after one, which is the usual case.
+- A review, by a model, found that the second of those refills is called off because release 0.9.2 keeps the bit of the former peer's refill. Nothing is lost, and a new order works.
+  A bit in the lineage could tell who accepted the refill, but lineages of 0.9.2 have it at random. Half of their stale copies would then run again, so it was not built.
 
 ## Test
 
-`StaleRefillTest`, whose open case is expected to fail. The random runs now expect an abandonment to hold against every refill.
+`RefillMarkTest` shows the refill that is called off, and is expected to fail. So is the open case of `StaleRefillTest`. The random runs now expect an abandonment to hold against every refill.

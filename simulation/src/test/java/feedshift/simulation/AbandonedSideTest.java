@@ -3,6 +3,7 @@ package feedshift.simulation;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.DcApi;
 import feedshift.core.api.DcState;
@@ -145,6 +146,19 @@ class AbandonedSideTest {
     assertThat(reply.status()).isEqualTo(503);
     assertThat(reply.text()).contains("it was abandoned");
     assertThat(app.once(Dc.WEST, read(null)).status()).isEqualTo(503);
+  }
+
+  /** An open bug: to the abandoned side this is a partition, in which it must take writes. */
+  @Test
+  void itAcknowledgesNothingThoughNoneOfItsNodesHearsOfIt() {
+    Cluster cluster = start(6);
+    App app = new App(cluster);
+    cluster.cutLink();
+    abandonTheWest(cluster);
+
+    cluster.world.runFor(Duration.ofSeconds(2));
+    Http.Reply reply = app.once(Dc.WEST, App.write(List.of(app.photo(AUTHOR, 1))));
+    assumeTrue(reply.status() != 200, "expected to fail: it answers " + reply.text());
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package feedshift.simulation;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.DcApi;
 import java.util.Arrays;
@@ -44,6 +45,22 @@ class LostClaimsTest {
     assertThat(cluster.archive.keys())
         .isEqualTo(keys)
         .anyMatch(it -> it.contains("claims-of-east"));
+  }
+
+  /** An open bug: to the archive, the newest disks look like a copy of the old ones. */
+  @Test
+  void itsNewestDisksEraseWithNoStepOfTheOperator() {
+    run.abandonTheWest();
+    cluster.absences.leaves(WEST);
+    Disks old = Disks.of(cluster);
+    run.post(EAST);
+    run.delete(EAST);
+    visit(old);
+    cluster.askControl(EAST, DcApi.VOUCH);
+    run.app().answer(EAST, Purges.START);
+    run.seconds(8);
+    String status = run.admin(EAST, "purge").text();
+    assumeTrue(!status.contains("claims-of-east"), "expected to fail: " + status);
   }
 
   private void visit(Disks old) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.Cut;
+import feedshift.core.api.CutNotesApi;
 import feedshift.core.api.HotSetApi;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
@@ -48,6 +49,16 @@ class RefillStepsTest {
       world.disk(logs[0]).folder("log-" + partition).delete("cuts");
       world.disk(logs[1]).failReads("log-" + partition + "/cuts", 0, Integer.MAX_VALUE);
     }
+
+    assertThat(refillAndCountFirstCut()).isLessThan(MOST_IN_FIRST_CUT);
+  }
+
+  @Test
+  void aReplicaThatDoesNotAnswerFailsNoRead() {
+    part();
+    saveInTurns(0);
+    int silent = cluster.nodes(WEST, Role.LOG)[0];
+    world.setLoss((_, to, method) -> to == silent && method.equals(CutNotesApi.PROVEN.name()));
 
     assertThat(refillAndCountFirstCut()).isLessThan(MOST_IN_FIRST_CUT);
   }

@@ -6,6 +6,7 @@ import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.READER;
 import static feedshift.simulation.Scenario.READERS_FEED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
@@ -245,6 +246,25 @@ class RefreshTest {
       show(s, late);
       assertThat(screen.refresh(EAST)).containsExactly(3L, 4L, 5L, 6L);
     });
+  }
+
+  /** An open bug: one right clock cannot be told from one slow clock. */
+  @Test
+  void soMayAllClocksButOneOfControls() {
+    List<Long> shown = new ArrayList<>();
+    play(s -> {
+      List<String> late = App.each(3, 4, id -> post(s, AUTHOR, id, -15_000 * id));
+      show(s, post(s, AUTHOR, 2, 0));
+      int right = s.cluster.nodes(WEST, Role.CONTROL)[0];
+      for (int node : s.cluster.all()) {
+        s.world.jumpClock(node, Duration.ofMinutes(node == right ? 0 : 10));
+      }
+      s.runMillis(2000);
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      show(s, late);
+      shown.addAll(screen.refresh(EAST));
+    });
+    assumeTrue(shown.equals(ids(3, 4)), "expected to fail: it shows only " + shown);
   }
 
   @Test

@@ -5,7 +5,10 @@ import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import feedshift.core.api.DcApi;
+import feedshift.core.api.DcState;
 import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,38 @@ class StaleRefillTest {
     world.runFor(Duration.ofSeconds(8));
     assertThat(commands.isAbandoned(Dc.WEST)).isTrue();
     commands.awaitRefill(Dc.WEST, commands.orderRefill(Dc.WEST));
+  }
+
+  @Test
+  void aRefillFromAStoppedSourceStartsOverOnEarlyCopies() {
+    cluster.cutLink();
+    long lineage = commands.orderRefill(Dc.WEST);
+    world.runFor(Duration.ofSeconds(2));
+    Disks early = Disks.of(cluster);
+    assertThat(goesOn()).isTrue();
+    world.heal();
+    commands.awaitRefill(Dc.WEST, lineage);
+    Disks old = Disks.of(cluster);
+    app.save(Dc.EAST, app.photo(AUTHOR, 1));
+    world.runFor(Duration.ofSeconds(1));
+
+    early.putBack(cluster.nodes(Dc.WEST));
+    old.putBack(cluster.nodes(Dc.EAST, Role.LOG));
+    commands.awaitState(Dc.EAST, state -> state.phase() == DcState.Phase.STOPPED);
+    world.runFor(Duration.ofSeconds(8));
+    DcState west = cluster.askControl(Dc.WEST, DcApi.STATE);
+    assertThat(west.phase()).isEqualTo(DcState.Phase.REFILLING);
+    assertThat(goesOn()).isFalse();
+
+    cluster.refill(Dc.WEST);
+    cluster.awaitReady(Duration.ofSeconds(30));
+  }
+
+  /** Whether {@code refill} would only wait for the west's refill. */
+  private boolean goesOn() {
+    DcState west = cluster.askControl(Dc.WEST, DcApi.STATE);
+    return !west.isCalledOff()
+        && DcApi.RefillOrder.canGoOn(west, cluster.askControl(Dc.EAST, DcApi.STATE));
   }
 
   /** An open bug: the source has heard of neither the order nor its undoing. */

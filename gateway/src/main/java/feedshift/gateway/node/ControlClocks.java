@@ -61,13 +61,28 @@ final class ControlClocks {
           }
           loop.schedule(PERIOD, () -> ask(replica));
         },
-        _ -> loop.schedule(PERIOD, () -> ask(replica)));
+        _ -> {
+          missed(replica);
+          loop.schedule(PERIOD, () -> ask(replica));
+        });
   }
 
   private void heard(int replica, long wallMillis) {
     offsets.put(replica, wallMillis - millis());
+    choose();
+  }
+
+  /** Nobody can set the clocks of a side that is gone, so wrong ones would count for ever. */
+  private void missed(int replica) {
+    if (node.hasAbandonedPeer() && node.layout().node(replica).dc() != node.dc()) {
+      offsets.remove(replica);
+      choose();
+    }
+  }
+
+  private void choose() {
     List<Long> rising = offsets.values().stream().sorted().toList();
-    offset = rising.get(rising.size() > 2 ? 1 : 0);
+    offset = rising.isEmpty() ? null : rising.get(rising.size() > 2 ? 1 : 0);
   }
 
   private long millis() {

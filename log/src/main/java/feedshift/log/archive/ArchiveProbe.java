@@ -61,6 +61,11 @@ public final class ArchiveProbe {
     return archive.writtenAt(Archive.ofNode(node, NAME), filledWith('.'), BYTES);
   }
 
+  /** Whether this node's probe can be read, as it cannot in a store that hides its objects. */
+  static boolean isShownBy(Archive archive) {
+    return archive.shows(NAME, filledWith(':'), BYTES);
+  }
+
   private static Source filledWith(char filler) {
     return (_, into, at, length) -> Arrays.fill(into, at, at + length, (byte) filler);
   }

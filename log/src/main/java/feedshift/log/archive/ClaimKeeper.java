@@ -52,8 +52,30 @@ public final class ClaimKeeper {
 
   /**
    * The highest stamp that this data folder has used, and the runs that it knows, its own first.
+   *
+   * @param byArchive the highest stamp for the hash of each archive's identity. One that was used
+   *     in the empty folder under a mount must not outbid the claim in the mounted one
    */
-  public record Saved(long stamp, List<Run> runs) {}
+  public record Saved(long stamp, List<Run> runs, List<Run> byArchive) {
+    /** Release 0.9.2 did not note where it used its stamp. */
+    private static final long ANY_ARCHIVE = 0;
+
+    long stampIn(long identity) {
+      return stamps()
+          .filter(it -> it.id() == identity || it.id() == ANY_ARCHIVE)
+          .mapToLong(Run::stamp)
+          .max()
+          .orElse(0);
+    }
+
+    Saved renewed(long identity, long next, List<Run> known) {
+      return new Saved(next, known, new Run(identity, next).before(stamps()));
+    }
+
+    private Stream<Run> stamps() {
+      return byArchive.isEmpty() ? Stream.of(new Run(ANY_ARCHIVE, stamp)) : byArchive.stream();
+    }
+  }
 
   private record Owner(int node, boolean isAbroad, long founding, List<Run> runs) {}
 
@@ -62,7 +84,7 @@ public final class ClaimKeeper {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClaimKeeper.class);
   private static final String FOLDER = "archive-claim";
-  private static final Saved NEVER_CLAIMED = new Saved(0, List.of());
+  private static final Saved NEVER_CLAIMED = new Saved(0, List.of(), List.of());
   private static final Duration RENEWAL = Duration.ofSeconds(10);
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final int WITNESSES = 2;
@@ -203,6 +225,9 @@ public final class ClaimKeeper {
             founding);
     hasFolder = true;
     Claim held = own.rivalIn(notice(host.node(), CLAIM));
+    if (held != null) {
+      own = own.at(saved.stampIn(held.identity()), founding);
+    }
     Found found = new Found(own, held, 0, 0, List.of());
     if (found.isOwn() || (held == null && archive.isOwned())) {
       return found;
@@ -275,10 +300,18 @@ public final class ClaimKeeper {
       if (verdict != Ownership.OWNED) {
         return verdict;
       }
+      if (found.own().stamp() > 0 && !areClaimsGone(found)) {
+        return Ownership.UNKNOWN;
+      }
     }
     archive.readVisits(
         Arrays.stream(layout.nodes(home, Role.LOG)).mapToObj(layout::nameOf).toList());
     return renew(found, owners) ? Ownership.OWNED : Ownership.FOREIGN;
+  }
+
+  /** An archive that hides all its objects for a while has not had its claims deleted. */
+  private boolean areClaimsGone(Found found) {
+    return ArchiveProbe.isShownBy(archive) && look().equals(found);
   }
 
   /**
@@ -307,7 +340,7 @@ public final class ClaimKeeper {
     looksOriginal = verdict != Ownership.FOREIGN;
     if (verdict == Ownership.FOREIGN) {
       own.putIn(notice(host.node(), hadLog && earlierOwner.knewThisNode() ? REFUSED : UNPROVEN));
-      save(new Saved(1, List.of()));
+      save(new Saved(1, List.of(), List.of()));
     }
     return verdict;
   }
@@ -345,10 +378,13 @@ public final class ClaimKeeper {
     Stream<Run> known =
         Stream.concat(saved.runs().stream(), owners.stream().flatMap(it -> it.runs().stream()));
     try {
-      save(new Saved(stamp, new Run(runId, stamp).before(known)));
+      save(saved.renewed(found.own().identity(), stamp, new Run(runId, stamp).before(known)));
     } catch (UncheckedIOException e) {
       LOG.debug("The stamp of the archive's claim cannot be saved", e);
-      return found.isOwn();
+      return found.isOwn() && keepsToArchiveOf(found);
+    }
+    if (!keepsToArchiveOf(found)) {
+      return false;
     }
     long earliest = found.held() == null ? Math.min(founding, stamp) : found.held().founding();
     founding = owners.stream().map(Owner::founding).reduce(earliest, Math::min);
@@ -358,6 +394,16 @@ public final class ClaimKeeper {
         .flatMap(it -> it.runs().stream())
         .findFirst()
         .ifPresent(run -> notice(host.node(), ABROAD).put(run.id(), run.stamp()));
+    return true;
+  }
+
+  /** Returns false if a mount has changed the archive since this round's look. */
+  private boolean keepsToArchiveOf(Found found) {
+    String identity = archive.identity();
+    if (hash(identity) != found.own().identity()) {
+      return false;
+    }
+    archive.limitOwnershipTo(identity);
     return true;
   }
 
@@ -379,7 +425,7 @@ public final class ClaimKeeper {
   /** It has a folder of its own, since the roots of all file systems may have one identity. */
   private SmallFile<Saved> file() {
     return new SmallFile<>(
-        host.disk().folder(FOLDER), "stamp", 1, Codec.of(Saved.class).paddedWithZeros(1));
+        host.disk().folder(FOLDER), "stamp", 1, Codec.of(Saved.class).paddedWithZeros(2));
   }
 
   private Notice notice(int node, String suffix) {

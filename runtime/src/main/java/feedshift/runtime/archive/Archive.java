@@ -73,6 +73,7 @@ public final class Archive {
   private final AtomicLong damageCount = new AtomicLong();
   private final Map<String, Long> failedUploads = new ConcurrentHashMap<>();
   private volatile Ownership ownership = Ownership.OWNED;
+  private volatile @Nullable String claimedIdentity;
   private volatile List<Long> visits = List.of();
   private long lastVisit;
 
@@ -113,6 +114,16 @@ public final class Archive {
 
   public void setOwnership(Ownership ownership) {
     this.ownership = ownership;
+  }
+
+  /** A mount can put another store at the same location, where the ownership does not hold. */
+  public void limitOwnershipTo(String identity) {
+    claimedIdentity = identity;
+  }
+
+  private boolean ownsPresentStore() {
+    String claimed = claimedIdentity;
+    return isOwned() && (claimed == null || claimed.equals(identity()));
   }
 
   /** Reads an object whose key has no hash. Throws {@link DamagedData} if it is missing. */
@@ -231,13 +242,11 @@ public final class Archive {
    */
   public void put(Copy copy, Source content) {
     requireOwnThread(copy.name());
-    if (!isOwned()) {
+    long hash = hashOf(content, copy.size());
+    if (!ownsPresentStore()) {
       throw new UncheckedIOException(new IOException("this node does not own " + keyOf(copy)));
     }
-    upload(
-        copy,
-        hashOf(content, copy.size()),
-        () -> store.putInOrder(keyOf(copy), content, copy.size()));
+    upload(copy, hash, () -> store.putInOrder(keyOf(copy), content, copy.size()));
   }
 
   /**
@@ -293,6 +302,12 @@ public final class Archive {
       copies.add(copy);
     }
     return copies;
+  }
+
+  /** Whether the store gives back this content, which {@link #put} has stored under a name. */
+  public boolean shows(String name, Source content, long size) {
+    long hash = hashOf(content, size);
+    return hasContent(new Copy(name, size, hash), hash);
   }
 
   /** When {@link #put} last stored this content under a name, or 0 if the store does not say. */

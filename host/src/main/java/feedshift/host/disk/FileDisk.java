@@ -16,17 +16,13 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A folder on a real file system. Only its owner can use the files and folders that it makes. */
 public final class FileDisk implements Disk {
   private final Path path;
-
-  /** Shared by a folder and all folders inside it. */
-  private final Set<ChannelFile> openFiles;
-
+  private final Tenancy tenancy;
   private final @Nullable Shrinker shrinker;
 
   /** Opens a folder, durably creating it if it is missing. It takes no lock. */
@@ -36,19 +32,19 @@ public final class FileDisk implements Disk {
 
   /** The same for a folder that no other process reads, whose large files can go piece by piece. */
   public FileDisk(Path path, @Nullable Shrinker shrinker) {
-    this(path.toAbsolutePath(), ConcurrentHashMap.newKeySet(), shrinker);
+    this(path.toAbsolutePath(), new Tenancy(), shrinker);
   }
 
-  private FileDisk(Path path, Set<ChannelFile> openFiles, @Nullable Shrinker shrinker) {
+  private FileDisk(Path path, Tenancy tenancy, @Nullable Shrinker shrinker) {
     this.shrinker = shrinker;
     this.path = path;
-    this.openFiles = openFiles;
-    createDurably(path, PrivateFiles.FOLDER);
+    this.tenancy = tenancy;
+    tenancy.run(() -> createDurably(path, PrivateFiles.FOLDER));
   }
 
   @Override
   public Disk folder(String name) {
-    FileDisk inner = new FileDisk(path.resolve(name), openFiles, shrinker);
+    FileDisk inner = new FileDisk(path.resolve(name), tenancy, shrinker);
     // A folder from release 0.1.0 or from a backup may be open to others.
     Set<PosixFilePermission> wanted = PrivateFiles.FOLDER.value();
     if (!wanted.containsAll(Io.get(() -> Files.getPosixFilePermissions(inner.path)))) {
@@ -68,19 +64,22 @@ public final class FileDisk implements Disk {
 
   @Override
   public DiskFile open(String name) {
-    ChannelFile file = new ChannelFile(path.resolve(name), openFiles::remove);
-    openFiles.add(file);
-    return file;
+    return tenancy.get(() -> {
+      ChannelFile file = new ChannelFile(path.resolve(name), tenancy.openFiles::remove);
+      tenancy.openFiles.add(file);
+      return file;
+    });
   }
 
   @Override
   public void delete(String name) {
-    deleteTree(path.resolve(name));
+    tenancy.run(() -> deleteTree(path.resolve(name)));
   }
 
   @Override
   public void rename(String from, String to) {
-    Io.run(() -> Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    tenancy.run(
+        () -> Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
@@ -116,7 +115,7 @@ public final class FileDisk implements Disk {
 
   /** Makes the next read of every file come from the device. */
   public void evict() {
-    openFiles.forEach(ChannelFile::unloadMappings);
+    tenancy.openFiles.forEach(ChannelFile::unloadMappings);
     files(path.toFile()).forEach(file -> Linux.dropCachedPages(file.toPath()));
   }
 
@@ -125,8 +124,9 @@ public final class FileDisk implements Disk {
     Linux.dropCachedPages(path.resolve(name));
   }
 
+  /** Closes all files, and refuses every later change to this folder and those inside it. */
   public void closeFiles() {
-    openFiles.forEach(ChannelFile::close);
+    tenancy.end();
   }
 
   /** Tolerates deletes meanwhile. Omits the lock, which closing its file would release. */
@@ -155,7 +155,7 @@ public final class FileDisk implements Disk {
 
   private boolean isOpen(Path file) {
     Object key = ChannelFile.keyOf(file);
-    return openFiles.stream().anyMatch(open -> open.key.equals(key));
+    return tenancy.openFiles.stream().anyMatch(open -> open.key.equals(key));
   }
 
   private static void createDurably(Path folder, FileAttribute<?>... mode) {

@@ -5,6 +5,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -45,8 +46,16 @@ public record Threads(Consumer<Throwable> crash) {
     }
   }
 
+  /** Sets a timer for a guarded task, or drops it if the loop has stopped. */
   public Future<?> schedule(EventLoop loop, long nanos, Runnable task) {
-    return loop.schedule(() -> guard(task), nanos, TimeUnit.NANOSECONDS);
+    try {
+      return loop.schedule(() -> guard(task), nanos, TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      if (!loop.isShuttingDown()) {
+        throw e;
+      }
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   public EventLoop eventLoop(String name) {

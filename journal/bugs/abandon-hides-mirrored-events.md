@@ -25,7 +25,11 @@ And if one partition's mirror was further than another's, an event may be shown 
 Since 0.9.3, control does not record an abandonment while it is still admitting a backlog of the lost side's known cuts, as after a partition. Those go in their order and at the stores' pace, and `abandon` may have to be run again meanwhile (`CutPlannerTest`).
 Admitting them after the record was the first plan, but control starts to lead afresh at that record, and forgets them. Events of no known cut still come in one cut, since any step within them could show a later one first.
 
+**That stall is still open.** [A refill's steps](refill-stalls-the-survivor.md) cannot be used for it, since they come from notes on the lost side's log nodes, which are gone.
+Even parts would be safe only if the lost side had never shown those events. The survivor cannot tell a control that had died from one that it could not reach, so they would trade a stall for a wrong order.
+
 ## Test
 
 `AbandonedSideTest.whatWasMirroredIsShownAndExportedFromTheFirstMoment` and `faults/abandon_hides_events_that_were_mirrored.py`.
 `SurvivorTest.aLeaderThatTakesOverInMidAbandonHidesNothingThatWasMirrored` has the change of leader.
+`CutPlannerTest.anAbandonedSidesEventsOfNoCutEnterInBoundedSteps` shows the one large cut, and is expected to fail.

@@ -14,29 +14,38 @@ One partition of the west stopped being mirrored, and the others went on. After 
 
 The survivor [shows all that it has mirrored](abandon-hides-mirrored-events.md), and the earlier posts never arrived.
 
-## Fix
-
-There is none that keeps both promises. The survivor holds post 4 and lacks post 3, perhaps for ever. It must either show 4 without 3, or never show a saved event that it holds.
-
-One design was worked out and not built: show only positions that every partition has confirmed to be its end. A side that dies under load confirms none, so its last saved events, deletes among them, would be missing from all reads and exports. A refill from empty disks would show the same gap in the end.
-
-So the missing events count as lost with their data center, and the rest keep each actor's order.
-
-## The conflict, exactly
-
-It was examined again for 0.9.3, by reasoning. The two demands are:
+## No fix meets both demands
 
 1. Events become visible in the other data center in the order in which their home showed them. That is the contract's fourth rule for readers.
 2. After `abandon`, the survivor shows and exports all that it holds.
 
-In the script, the west shows post 3 and then post 4, and only 4 crosses the link. The first demand forbids every answer with 4 and without 3. The second requires 4, and no node has 3. So no answer meets both.
+In the script, the west shows posts 1 to 20 in turn. In the run below, the east held all but 3, 10, 18 and 20, which were only on the lost disks.
+The first demand forbids every answer that has 4 and lacks 3. The second requires 4, and no node that is left has 3. So the two cannot both hold for the script's case, whatever the design.
 
-Letting reads stop at the lost side's last whole cut meets the first by giving up the second. It fails `abandon_hides_events_that_were_mirrored`, whose events are in no cut. Exporting more than reads show does not mend that, since that script reads too.
-The design above, with confirmed ends, would pass both scripts, but only because neither checks the other's demand. In the usual loss, where a busy side dies at once, it would hide the last saved events although they may have no gap.
+## Attempt: `abandon` in two steps
+
+It was built for 0.9.3, in some 50 lines, and withdrawn. Each partition's leader told control when its mirror had last grown, and when a majority of the other side's replicas had last confirmed its end.
+The first `abandon` showed the rest of the mirror only if every partition's end had been confirmed after the last event arrived in any of them. Otherwise the survivor went on alone from the lost side's last cut that it had shown. A second `abandon` gave the missing events up and showed the rest.
+
+Each case was run once on real nodes:
+
+| case | after the first `abandon` | after the second |
+| --- | --- | --- |
+| `abandon_hides_events_that_were_mirrored` | all 12 events are exported and the posts are shown, so it passes | |
+| `abandon_shows_events_out_of_their_order` | only post 1 is shown, so it passes | |
+| the same, with exports and a second `abandon` | reads and exports have only post 1 | both have 1, 2, 4 to 9, 11 to 17 and 19 |
+| the first script, but the west takes 100 more writes just before it dies | the export has 1 event and exits with 0. Ten saved posts are hidden and a deleted one is shown | |
+
+So the attempt passes both scripts, but only because neither checks the other's demand. In the third row, the first step hides 15 saved posts that the east holds, and the second step shows the same gap as today.
+The fourth row is the usual loss, in which a side dies under load and confirms no end. The hidden events had been mirrored seconds earlier, and no gap lay before them. That brings [a worse bug](abandon-hides-mirrored-events.md) back.
+
+Exporting more than reads show would mend only the export. A refill from empty disks would also show the same gap in the end.
+
+## Why the behavior is kept
 
 **The contract's letter prefers the order.** Its fourth rule has no exception, while it promises freshness abroad only to connected sides, and does not state the second demand. So today's answer breaks the contract, and this stays a bug.
-But for a side that never returns, holding back is no delay. Saved events would never count and a saved delete would never act, which breaks the brief's promises that every saved event counts and no entry is missing. That is why the behavior was kept.
-Only the operator knows whether the disks will return, so a way to keep the order whenever it can be kept is an `abandon` in two steps: go on alone, and later give the missing events up. That changes what the command promises, and was not built.
+But for a side that never returns, holding back is no delay. Saved events would never count and a saved delete would never act, which breaks the brief's promises that every saved event counts and no entry is missing.
+So the missing events count as lost with their data center, and the rest keep each actor's order. Until `abandon` is run, the survivor keeps the whole order, and says that it is behind.
 
 ## Test
 

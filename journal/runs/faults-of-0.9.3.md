@@ -30,3 +30,19 @@ The test of the core marked 83 of 317 listed promises as checked.
 Of the 19, three are open: two ways in which [control's old disks reorder events](../bugs/controls-old-disks-reorder-events-abroad.md), and [a second 409](../bugs/one-users-note-gives-another-a-second-409.md). Two ended when their cause was [taken back](../bugs/purge-leaves-a-short-text.md).
 
 No independent test ran these fixes: the replaced data center, the repair of records, erasure's pace, the refresh's clocks, `abandon`'s wait, the order of a refill's steps, the second cutover, live posts, gzip input, the alerts, deleted files, and those for the last four tests' own finds.
+
+## The benchmark under all faults
+
+`bench --scale box --faults all --seed 73519` ran once at c16f491e, for 978 s, on one otherwise idle machine with 32 cores. None of its 12,962,866 answers was wrong. The move took 69.2 s, and slowed acknowledgements by 4.3 times.
+
+14,679 calls failed, all in the east, and each in a node's fault or its recovery:
+
+| the node | frozen | killed |
+| --- | --- | --- |
+| a gateway | 2 reads and 105 writes | 62 writes |
+| a log node | none | 16 writes |
+| a control node | 12 writes | 13 writes |
+| a row node | none | none |
+| the only list node | 6,267 reads in 11 s | 8,202 reads in 22 s |
+
+No call failed while a node was starved, nor in the minute's partition and its catch-up of 1.5 s.

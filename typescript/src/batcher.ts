@@ -1,6 +1,7 @@
 import { CHAINS_HEADER, Chains } from "./chains.js";
 import { type Line, lineOf } from "./encoding.js";
 import { conflict, RefusedError, UnavailableError } from "./errors.js";
+import { HeldToken } from "./held-token.js";
 import { RefusedTokens } from "./refused-tokens.js";
 import { SetAside } from "./set-aside.js";
 import type { IfArchiveIsDown, Transport } from "./transport.js";
@@ -89,7 +90,7 @@ export class Batcher {
       }
       const tokens = this.chains.saved(answer.headers, new Set(saved.map(({ actor }) => actor)));
       for (const pending of saved) {
-        pending.resolve(tokens.get(pending.actor) ?? "");
+        pending.resolve(new HeldToken(tokens.get(pending.actor) ?? "", pending.actor).toString());
       }
       return batch.slice(sent);
     } catch (error) {

@@ -1,5 +1,6 @@
 import { Batcher } from "./batcher.js";
 import { digits } from "./encoding.js";
+import { HeldToken } from "./held-token.js";
 import { RefusedTokens } from "./refused-tokens.js";
 import { Session, type SessionOptions } from "./session.js";
 import { type Options, Transport } from "./transport.js";
@@ -35,6 +36,6 @@ export class Feedshift {
    * so that their later tokens no longer report that loss.
    */
   noteLossHeard(user: Id, refusedToken: string): void {
-    this.refused.name(refusedToken, digits(user));
+    this.refused.name(HeldToken.parse(refusedToken), digits(user));
   }
 }

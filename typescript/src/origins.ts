@@ -1,3 +1,4 @@
+import type { HeldToken } from "./held-token.js";
 import { Recent } from "./recent.js";
 
 /**
@@ -5,8 +6,8 @@ import { Recent } from "./recent.js";
  * that a batcher handed out. A lost trace costs a needless 409, and hides nothing.
  */
 export class Origins {
-  /** All who read at one moment get the same text, so a user's own trace comes first. */
-  private readonly byUser = new Recent<{ token: string; origin: string }>();
+  /** Each holder's latest trace, which no number of calls by a few others pushes out. */
+  private readonly byHolder = new Recent<{ text: string; origin: string }>();
   private readonly byToken = new Recent<string>();
   private isNeeded = false;
 
@@ -15,15 +16,15 @@ export class Origins {
     this.isNeeded = true;
   }
 
-  of(token: string, user = ""): string {
-    const own = this.byUser.get(user);
-    return own?.token === token ? own.origin : (this.byToken.get(token) ?? token);
+  of({ text, holder = "" }: HeldToken): string {
+    const own = this.byHolder.get(holder);
+    return own?.text === text ? own.origin : (this.byToken.get(`${holder} ${text}`) ?? text);
   }
 
-  note(token: string, user: string | undefined, origin: string): void {
-    if (this.isNeeded && origin !== "") {
-      this.byToken.touch(token, origin);
-      this.byUser.touch(user ?? "", { token, origin });
+  note({ text, holder }: HeldToken, origin: string): void {
+    if (this.isNeeded && holder !== undefined) {
+      this.byToken.touch(`${holder} ${text}`, origin);
+      this.byHolder.touch(holder, { text, origin });
     }
   }
 }

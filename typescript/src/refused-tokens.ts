@@ -1,3 +1,4 @@
+import type { HeldToken } from "./held-token.js";
 import { Origins } from "./origins.js";
 import { Recent } from "./recent.js";
 
@@ -30,24 +31,29 @@ export class RefusedTokens {
     return { number: ++this.moments, history: headers?.get(HISTORY_HEADER) ?? undefined };
   }
 
-  add(token: string, viewer: string, headers: Headers): void {
+  add(token: HeldToken, viewer: string, headers: Headers): void {
     const { moment, presumed } = this.refuse(token, headers);
     for (const read of this.book(token, viewer, moment)) {
       presumed.delete(read);
     }
   }
 
-  /** For a read with no viewer. The reader is a home feed's owner, or else unknown. */
-  presume(token: string, reader: string | undefined, headers: Headers): void {
+  /**
+   * For a read with no viewer, which has an owner if it is of a home feed. With another's token,
+   * either of the two may have read it.
+   */
+  presume(token: HeldToken, owner: string | undefined, headers: Headers): void {
     const { moment, presumed } = this.refuse(token, headers);
-    for (const read of this.book(token, reader ?? "", moment)) {
-      presumed.add(read);
+    if (owner === undefined || owner === token.holder) {
+      for (const read of this.book(token, owner ?? "", moment)) {
+        presumed.add(read);
+      }
     }
   }
 
   /** The app's word replaces what was presumed. The read may have been in another process. */
-  name(token: string, reader: string): void {
-    const known = this.refusals.get(token);
+  name(token: HeldToken, reader: string): void {
+    const known = this.refusals.get(`${token}`);
     for (const read of known?.presumed ?? []) {
       this.heard.delete(read);
     }
@@ -70,17 +76,17 @@ export class RefusedTokens {
     );
   }
 
-  private refuse(token: string, headers: Headers): Refusal {
-    const presumed = this.refusals.get(token)?.presumed ?? new Set<string>();
+  private refuse(token: HeldToken, headers: Headers): Refusal {
+    const presumed = this.refusals.get(`${token}`)?.presumed ?? new Set<string>();
     const refusal = { moment: this.now(headers), presumed };
-    this.refusals.touch(token, refusal);
+    this.refusals.touch(`${token}`, refusal);
     return refusal;
   }
 
-  private book(token: string, reader: string, moment: Moment): string[] {
-    // Many users may hold a renewed token's text, so it does not show who read.
-    const origin = reader === "" ? token : this.origins.of(token, reader);
-    const reads = [`${reader} ${token}`, `${reader} ${origin}`];
+  private book(token: HeldToken, reader: string, moment: Moment): string[] {
+    // A renewed token may have been passed on, so it does not show who read.
+    const origin = reader === "" ? token.text : this.origins.of(token);
+    const reads = [`${reader} ${token.text}`, `${reader} ${origin}`];
     for (const read of reads) {
       this.heard.touch(read, moment);
     }

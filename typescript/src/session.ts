@@ -2,6 +2,7 @@ import { type Answer, SESSION_HEADER } from "./answer.js";
 import { digits, joined, lineOf, postKey } from "./encoding.js";
 import { conflict } from "./errors.js";
 import { Feed } from "./feed.js";
+import { HeldToken } from "./held-token.js";
 import type { PageOptions, Query } from "./paging.js";
 import type { RefusedTokens } from "./refused-tokens.js";
 import type { Transport } from "./transport.js";
@@ -28,7 +29,7 @@ const SENDABLE = /^[!-~]{0,16000}$/;
 export class Session {
   private readonly viewer?: string;
   private readonly forEntries: Query;
-  private state: string;
+  private state: HeldToken;
   private behind = 0;
   private lastCall: Promise<unknown> = Promise.resolve();
 
@@ -39,12 +40,12 @@ export class Session {
   ) {
     this.viewer = viewer === undefined ? undefined : digits(viewer, "viewer");
     this.forEntries = includeLikes ? { include: "likes" } : {};
-    this.state = SENDABLE.test(token ?? "") ? (token ?? "") : "damaged";
+    this.state = HeldToken.parse(SENDABLE.test(token ?? "") ? (token ?? "") : "damaged");
   }
 
   /** The state of this session, which fits in a cookie. */
   get token(): string {
-    return this.state;
+    return this.state.toString();
   }
 
   /** For how long the last read's data center had lacked the other's events. 0 if it was fresh. */
@@ -70,11 +71,11 @@ export class Session {
       let uncounted = 0;
       for (let first = 0; first < lines.length;) {
         const rest = lines.slice(first, first + MAX_EVENTS);
-        const origin = this.refused.origins.of(this.state, this.viewer);
-        const header = [SESSION_HEADER, this.state] as const;
+        const origin = this.refused.origins.of(this.state);
+        const header = [SESSION_HEADER, this.state.text] as const;
         const { answer, sent, savedEarlier } = await this.transport.writeFirst(rest, header);
         this.keepToken(answer);
-        this.refused.origins.note(this.state, this.viewer, origin);
+        this.refused.origins.note(this.state, origin);
         const receipt = answer.receipt(first);
         // What a refused attempt saved comes back as duplicates, in this request or a later one.
         uncounted += savedEarlier;
@@ -167,7 +168,7 @@ export class Session {
     return new Users((query) => this.read(path, query), options);
   }
 
-  /** A home feed's owner is presumed to be its reader, unless the session has a viewer. */
+  /** The owner is that of a home feed, who may be presumed to be its reader. */
   private read(path: string, query: Query = {}, owner?: string): Promise<Answer> {
     const parameters = Object.entries({ ...query, viewer: this.viewer })
       .filter(([, value]) => value !== undefined && value !== null)
@@ -175,12 +176,11 @@ export class Session {
     return this.inTurn(async () => {
       const url = `${path}?${new URLSearchParams(parameters)}`;
       const sent = this.state;
-      const reader = this.viewer ?? owner;
-      const origin = this.refused.origins.of(sent, reader);
-      const answer = await this.transport.read(url, sent);
+      const origin = this.refused.origins.of(sent);
+      const answer = await this.transport.read(url, sent.text);
       this.keepToken(answer);
       if (answer.status !== 409) {
-        this.refused.origins.note(this.state, reader, origin);
+        this.refused.origins.note(this.state, origin);
       } else if (this.viewer !== undefined) {
         this.refused.add(sent, this.viewer, answer.headers);
       } else {
@@ -199,7 +199,7 @@ export class Session {
   }
 
   private keepToken(answer: Answer): void {
-    this.state = answer.headers.get(SESSION_HEADER) ?? this.state;
+    this.state = this.state.renewed(answer.headers.get(SESSION_HEADER) ?? this.state.text);
   }
 }
 

@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Chains } from "../dist/chains.js";
+import { HeldToken } from "../dist/held-token.js";
 import { RefusedTokens } from "../dist/refused-tokens.js";
 import { follow, scripted } from "./scripted.js";
+
+const text = (token) => HeldToken.parse(token).text;
 
 test("an invalid or conflicting event fails only its own promise", async () => {
   const replies = [
@@ -15,14 +18,16 @@ test("an invalid or conflicting event fails only its own promise", async () => {
   await batcher.flush();
   assert.equal(seen.length, 2);
   assert.deepEqual(
-    (await outcomes).map(({ value, reason }) => value ?? reason.status ?? reason.name),
+    (await outcomes).map(({ value, reason }) =>
+      value ? text(value) : (reason.status ?? reason.name),
+    ),
     ["after-2", 400, 409, 400, "after-2", "RangeError"],
   );
 });
 
 test("an answer that lacks the chains gives no token", async () => {
   const batcher = scripted().client.batcher();
-  assert.equal(await batcher.add(follow(1)), "after-1");
+  assert.equal(text(await batcher.add(follow(1))), "after-1");
   await assert.rejects(batcher.add(follow(1)), /Feedshift-Chains/);
 });
 
@@ -36,7 +41,7 @@ test("a loss is in an actor's tokens until their own read has reported it", asyn
   const [token] = await saveAll([1, 2, 3]);
   client.noteLossHeard(2n, token);
   await assert.rejects(client.session({ token }).homeFeed(1).page(), { status: 409 });
-  assert.deepEqual(await saveAll([1, 2, 3, 4]), [
+  assert.deepEqual((await saveAll([1, 2, 3, 4])).map(text), [
     "after-3",
     "after-3",
     "after-3.after-1",
@@ -59,7 +64,8 @@ function losing() {
   const lose = () => {
     isLost = true;
   };
-  const areOwed = async (actors) => (await saveAll(actors)).map((token) => token.includes("."));
+  const areOwed = async (actors) =>
+    (await saveAll(actors)).map((token) => text(token).includes("."));
   return { client, saveAll, lose, areOwed };
 }
 
@@ -88,26 +94,21 @@ async function isUser2OwedAfter({ feedReader, ratingReader }) {
   return (await areOwed([2]))[0];
 }
 
-test("a note leaves what another user heard from their own home feed", async (context) => {
-  if (await isUser2OwedAfter({ feedReader: 2, ratingReader: 1 })) {
-    context.skip("expected to fail: user 2 gets a second 409");
-  }
+test("a note leaves what another user heard from their own home feed", async () => {
+  assert.equal(await isUser2OwedAfter({ feedReader: 2, ratingReader: 1 }), false);
 });
 
-// While the three share a token, the client sees the same calls as in the test above.
+// Only the marks in the tokens tell these calls from those of the test above.
 test("a note may report an earlier read of a friend's home feed", async () => {
   assert.equal(await isUser2OwedAfter({ feedReader: 1, ratingReader: 3 }), true);
 });
 
-test("a friend's read of a home feed hides no loss before its note", async (context) => {
+test("a friend's read of a home feed hides no loss before its note", async () => {
   const { client, saveAll, lose, areOwed } = losing();
   const [token] = await saveAll([1, 2]);
   lose();
   await refuses(client.session({ token }).homeFeed(2).page());
-  const [isOwed] = await areOwed([2]);
-  if (!isOwed) {
-    context.skip("expected to fail: user 2 is never told");
-  }
+  assert.deepEqual(await areOwed([2]), [true]);
 });
 
 test("a refusal of a borrowed token does not end its owner's loss", async () => {
@@ -122,17 +123,39 @@ test("a refusal of a borrowed token does not end its owner's loss", async () => 
 
 test("a refusal of a renewed token counts, but only for its known reader", async () => {
   const { client, saveAll, lose, areOwed } = losing();
-  for (const user of [1, 2, 3, 4]) {
+  const tokens = {};
+  for (const user of [1, 2, 3, 4, 5]) {
     const [token] = await saveAll([user]);
-    await client.session({ token, viewer: user }).rating(7);
+    const session = client.session({ token, viewer: user });
+    await session.rating(7);
+    tokens[user] = session.token;
+    assert.equal(text(session.token), "same-cut");
   }
   lose();
-  const token = "same-cut";
-  client.noteLossHeard(1, token);
-  await refuses(client.session({ token }).homeFeed(2).page());
+  await refuses(client.session({ token: tokens[2] }).homeFeed(2).page());
+  client.noteLossHeard(1, tokens[1]);
   await refuses(client.session({ token: "another", viewer: 3 }).rating(7));
-  await refuses(client.session({ token }).rating(7));
-  assert.deepEqual(await areOwed([1, 2, 3, 4]), [false, false, true, true]);
+  await refuses(client.session({ token: tokens[4] }).rating(7));
+  await refuses(client.session({ token: tokens[1] }).homeFeed(5).page());
+  assert.deepEqual(await areOwed([1, 2, 3, 4, 5]), [false, false, true, true, true]);
+});
+
+// The gateway's JoinedSessionsTest and the Java client's tests have the same marks.
+test("a mark names any actor, and a damaged one is left to the gateway", () => {
+  const marks = [
+    [0n, "AQIAAAAYOgTC"],
+    [51n, "AQJmAADCt5Q1"],
+    [2n ** 63n - 1n, "AQKBgICAEAAAprBmEA"],
+    [2n ** 62n, "AQL___________8BAACWb8Jp"],
+  ];
+  for (const [actor, mark] of marks) {
+    const token = new HeldToken("a.b", `${actor}`);
+    assert.equal(`${token}`, `a.b.${mark}`);
+    assert.deepEqual(HeldToken.parse(`a.b.${mark}`), token);
+    for (const other of [mark, `.${mark}`, `a.${mark}A`, "a.", "a.%", ""]) {
+      assert.deepEqual(HeldToken.parse(other), new HeldToken(other));
+    }
+  }
 });
 
 /** Two data centers that can lose their latest writes. A token is the number of a write. */
@@ -190,7 +213,7 @@ class Model {
     const isRefused = this.partsOf(actor).some((write) => write.isLost);
     if (isRefused) {
       const headers = new Headers({ "Feedshift-History": this.restores });
-      this.refused.add(this.tokens.get(actor), actor, headers);
+      this.refused.add(new HeldToken(this.tokens.get(actor), actor), actor, headers);
       this.untold.delete(actor);
     }
     return isRefused;
@@ -285,7 +308,7 @@ test("an event that needs the archive holds up only its own actor", async () => 
   isDown = false;
   await batcher.flush();
   assert.deepEqual(names(seen.at(-1)), ["1:1", "1:2"]);
-  assert.deepEqual([await old, await behind], Array(2).fill(`after-${seen.length}`));
+  assert.deepEqual([await old, await behind].map(text), Array(2).fill(`after-${seen.length}`));
 });
 
 test("it sends nobody to the other data center", async () => {

@@ -153,6 +153,7 @@ public final class Batcher implements AutoCloseable {
       }
       List<Long> actors = events(sent).stream().map(Event::actor).toList();
       Map<Long, String> tokens = chains.saved(outcome.answer(), actors);
+      tokens.replaceAll((actor, text) -> new HeldToken(text, actor).toString());
       sent.forEach(pending -> pending.outcome().complete(tokens.get(pending.event().actor())));
       sent.clear();
     } catch (RuntimeException | Error e) {

@@ -30,7 +30,8 @@ public final class Feedshift {
   /** Goes on with a session whose {@link Session#token} the app has kept. */
   public Session resume(String token) {
     // A cookie can hold anything, and the gateway must be the one to judge it.
-    return new Session(transport, SENDABLE.matcher(token).matches() ? token : "damaged");
+    return new Session(
+        transport, HeldToken.parse(SENDABLE.matcher(token).matches() ? token : "damaged"));
   }
 
   /** Starts a batcher, which has a thread of its own until it is closed. */
@@ -44,7 +45,7 @@ public final class Feedshift {
    * itself if it has a viewer, or is of the user's own home feed.
    */
   public void noteLossHeard(long user, String refusedToken) {
-    transport.refused().name(refusedToken, user);
+    transport.refused().name(HeldToken.parse(refusedToken), user);
   }
 
   /** The settings of a client. */

@@ -8,12 +8,12 @@ import java.util.Map;
  * that a batcher handed out. A lost trace costs a needless 409, and hides nothing. Thread-safe.
  */
 final class Origins {
-  private record Trace(String token, String origin) {}
+  private record Trace(HeldToken token, String origin) {}
 
-  /** All who read at one moment get the same text, so a user's own trace comes first. */
-  private final Map<Long, Trace> byUser = new LinkedHashMap<>();
+  /** Each holder's latest trace, which no number of calls by a few others pushes out. */
+  private final Map<Long, Trace> byHolder = new LinkedHashMap<>();
 
-  private final Map<String, String> byToken = new LinkedHashMap<>();
+  private final Map<HeldToken, String> byToken = new LinkedHashMap<>();
   private boolean isNeeded;
 
   /** A client without a batcher keeps nothing. */
@@ -21,17 +21,17 @@ final class Origins {
     isNeeded = true;
   }
 
-  synchronized String of(String token, long user) {
-    Trace own = byUser.get(user);
+  synchronized String of(HeldToken token) {
+    Trace own = byHolder.get(token.holder());
     return own != null && own.token().equals(token)
         ? own.origin()
-        : byToken.getOrDefault(token, token);
+        : byToken.getOrDefault(token, token.text());
   }
 
-  synchronized void note(String token, long user, String origin) {
-    if (isNeeded && !origin.isEmpty()) {
+  synchronized void note(HeldToken token, String origin) {
+    if (isNeeded && token.holder() != RefusedTokens.ANYONE) {
       Recent.touch(byToken, token, origin, Chain.MOST_ACTORS);
-      Recent.touch(byUser, user, new Trace(token, origin), Chain.MOST_ACTORS);
+      Recent.touch(byHolder, token.holder(), new Trace(token, origin), Chain.MOST_ACTORS);
     }
   }
 }

@@ -40,7 +40,7 @@ final class RefusedTokens {
 
   final Origins origins = new Origins();
 
-  private final Map<String, Refusal> refusals = new LinkedHashMap<>();
+  private final Map<HeldToken, Refusal> refusals = new LinkedHashMap<>();
   private final Map<Read, Moment> heard = new LinkedHashMap<>();
   private long moments;
 
@@ -48,19 +48,24 @@ final class RefusedTokens {
     return new Moment(++moments, answer.headers().firstValue(HISTORY_HEADER).orElse(""));
   }
 
-  synchronized void add(String token, long viewer, Answer answer) {
+  synchronized void add(HeldToken token, long viewer, Answer answer) {
     Refusal refusal = refuse(token, answer);
     book(token, viewer, refusal.moment()).forEach(refusal.presumed()::remove);
   }
 
-  /** For a read with no viewer. The reader is a home feed's owner, or else {@link #ANYONE}. */
-  synchronized void presume(String token, long reader, Answer answer) {
+  /**
+   * For a read with no viewer, whose owner is {@link #ANYONE} unless it is of a home feed. With
+   * another's token, either of the two may have read it.
+   */
+  synchronized void presume(HeldToken token, long owner, Answer answer) {
     Refusal refusal = refuse(token, answer);
-    refusal.presumed().addAll(book(token, reader, refusal.moment()));
+    if (owner == ANYONE || owner == token.holder()) {
+      refusal.presumed().addAll(book(token, owner, refusal.moment()));
+    }
   }
 
   /** The app's word replaces what was presumed. The read may have been in another process. */
-  synchronized void name(String token, long reader) {
+  synchronized void name(HeldToken token, long reader) {
     Refusal known = refusals.get(token);
     if (known != null) {
       known.presumed().forEach(heard::remove);
@@ -69,17 +74,17 @@ final class RefusedTokens {
     book(token, reader, known == null ? new Moment(++moments, "") : known.moment());
   }
 
-  private Refusal refuse(String token, Answer answer) {
+  private Refusal refuse(HeldToken token, Answer answer) {
     Refusal last = refusals.get(token);
     Refusal refusal = new Refusal(now(answer), last == null ? new HashSet<>() : last.presumed());
     Recent.touch(refusals, token, refusal, MOST);
     return refusal;
   }
 
-  private List<Read> book(String token, long reader, Moment moment) {
-    // Many users may hold a renewed token's text, so it does not show who read.
-    String origin = reader == ANYONE ? token : origins.of(token, reader);
-    List<Read> reads = List.of(new Read(token, reader), new Read(origin, reader));
+  private List<Read> book(HeldToken token, long reader, Moment moment) {
+    // A renewed token may have been passed on, so it does not show who read.
+    String origin = reader == ANYONE ? token.text() : origins.of(token);
+    List<Read> reads = List.of(new Read(token.text(), reader), new Read(origin, reader));
     reads.forEach(read -> Recent.touch(heard, read, moment, MOST));
     return reads;
   }

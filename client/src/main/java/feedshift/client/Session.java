@@ -28,13 +28,13 @@ public final class Session {
   private final Transport transport;
   private final RefusedTokens refused;
   private final Lock turn = new ReentrantLock();
-  private volatile String token;
+  private volatile HeldToken token;
   private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
   private volatile String included = "";
   private volatile Duration behind = Duration.ZERO;
 
-  Session(Transport transport, String token) {
+  Session(Transport transport, HeldToken token) {
     this.transport = transport;
     this.token = token;
     refused = transport.refused();
@@ -59,7 +59,7 @@ public final class Session {
 
   /** The state of this session, to keep in a cookie and pass to {@link Feedshift#resume}. */
   public String token() {
-    return token;
+    return token.toString();
   }
 
   /**
@@ -178,21 +178,20 @@ public final class Session {
     return read(path, query, RefusedTokens.ANYONE);
   }
 
-  /** A home feed's owner is presumed to be its reader, unless the session has a viewer. */
+  /** The owner is that of a home feed, who may be presumed to be its reader. */
   Answer read(String path, String query, long owner) {
     boolean hasViewer = !viewerParameter.isEmpty();
-    long reader = hasViewer ? viewer : owner;
     return inTurn(() -> {
-      String sent = token;
-      String origin = refused.origins.of(sent, reader);
-      Answer answer = transport.read(path + "?" + query + viewerParameter, sent);
+      HeldToken sent = token;
+      String origin = refused.origins.of(sent);
+      Answer answer = transport.read(path + "?" + query + viewerParameter, sent.text());
       keepToken(answer);
       if (answer.status() != 409) {
-        refused.origins.note(token, reader, origin);
+        refused.origins.note(token, origin);
       } else if (hasViewer) {
-        refused.add(sent, reader, answer);
+        refused.add(sent, viewer, answer);
       } else {
-        refused.presume(sent, reader, answer);
+        refused.presume(sent, owner, answer);
       }
       behind = answer.behind();
       return answer;
@@ -206,10 +205,11 @@ public final class Session {
 
   private Transport.Outcome write(List<Event> events) {
     return inTurn(() -> {
-      String origin = refused.origins.of(token, viewer);
-      Transport.Outcome outcome = transport.writeFirst(events, Transport.SESSION_HEADER, token);
+      String origin = refused.origins.of(token);
+      Transport.Outcome outcome =
+          transport.writeFirst(events, Transport.SESSION_HEADER, token.text());
       keepToken(outcome.answer());
-      refused.origins.note(token, viewer, origin);
+      refused.origins.note(token, origin);
       return outcome;
     });
   }
@@ -230,7 +230,8 @@ public final class Session {
   private void keepToken(Answer answer) {
     // A gateway of release 0.4.0 answers these with an empty session.
     if (answer.status() != 414 && answer.status() != 431) {
-      token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse(token);
+      token =
+          answer.headers().firstValue(Transport.SESSION_HEADER).map(token::renewed).orElse(token);
     }
   }
 

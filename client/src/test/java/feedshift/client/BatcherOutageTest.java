@@ -50,7 +50,9 @@ class BatcherOutageTest {
       gateway.archived = null;
       batcher.close();
       int last = gateway.seen.size();
-      assertThat(List.of(old, behind)).map(it -> it.getNow("")).containsOnly("after-" + last);
+      assertThat(List.of(old, behind))
+          .map(it -> HeldToken.parse(it.getNow("")).text())
+          .containsOnly("after-" + last);
       assertThat(gateway.seen.get(last - 1).body()).isEqualTo(OLD + "\n" + next + "\n");
       assertThat(gateway.seen.get(last - 1).chains()).isNotEmpty();
     }

@@ -3,8 +3,6 @@ package feedshift.client;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Instant;
 import java.util.Arrays;
@@ -25,15 +23,15 @@ class BatcherTokensTest {
   void aTokenIncludesItsOwnActorsWritesOnTheOtherSide() throws Exception {
     try (var gateway = new ScriptedGateway();
         Batcher batcher = client(gateway).batcher()) {
-      assertThat(save(batcher, 1)).isEqualTo("after-1");
-      assertThat(save(batcher, 2)).isEqualTo("after-2");
+      assertThat(textAfterSave(batcher, 1)).isEqualTo("after-1");
+      assertThat(textAfterSave(batcher, 2)).isEqualTo("after-2");
       gateway.chainFates = "open";
-      assertThat(save(batcher, 1)).isEqualTo("after-3.after-1");
+      assertThat(textAfterSave(batcher, 1)).isEqualTo("after-3.after-1");
       gateway.chainFates = "open,continued";
-      assertThat(save(batcher, 3)).isEqualTo("after-4");
-      assertThat(save(batcher, 1)).isEqualTo("after-5.after-1");
+      assertThat(textAfterSave(batcher, 3)).isEqualTo("after-4");
+      assertThat(textAfterSave(batcher, 1)).isEqualTo("after-5.after-1");
       gateway.chainFates = "continued,open";
-      assertThat(save(batcher, 3)).isEqualTo("after-6.after-4");
+      assertThat(textAfterSave(batcher, 3)).isEqualTo("after-6.after-4");
       assertThat(gateway.seen.get(5).chains()).isEqualTo("after-2,after-5");
     }
   }
@@ -46,9 +44,9 @@ class BatcherTokensTest {
       gateway.chainFates = "open";
       save(batcher, 2);
       gateway.chainFates = "continued,continued";
-      assertThat(save(batcher, 1)).isEqualTo("after-3");
+      assertThat(textAfterSave(batcher, 1)).isEqualTo("after-3");
       gateway.chainFates = "open";
-      assertThat(save(batcher, 2)).isEqualTo("after-4.after-3");
+      assertThat(textAfterSave(batcher, 2)).isEqualTo("after-4.after-3");
       assertThat(gateway.seen.get(3).chains()).isEqualTo("after-3");
     }
   }
@@ -58,7 +56,7 @@ class BatcherTokensTest {
     try (var gateway = new ScriptedGateway();
         Batcher batcher = client(gateway).batcher()) {
       gateway.chainFates = null;
-      assertThat(save(batcher, 1)).isEqualTo("after-1");
+      assertThat(textAfterSave(batcher, 1)).isEqualTo("after-1");
       assertThatThrownBy(() -> save(batcher, 1))
           .hasCauseInstanceOf(FeedshiftException.class)
           .hasMessageContaining("Feedshift-Chains");
@@ -72,13 +70,13 @@ class BatcherTokensTest {
       try (Batcher batcher = client.batcher()) {
         save(batcher, 1);
         gateway.chainFates = "lost";
-        assertThat(save(batcher, 1)).isEqualTo("after-2.after-1");
+        assertThat(textAfterSave(batcher, 1)).isEqualTo("after-2.after-1");
         gateway.chainFates = "continued";
         String token = save(batcher, 1);
-        assertThat(token).isEqualTo("after-3.after-1");
+        assertThat(text(token)).isEqualTo("after-3.after-1");
         assertThatThrownBy(() -> client.resume(token).rating(7))
             .isInstanceOf(RefusedException.class);
-        assertThat(save(batcher, 1)).isEqualTo("after-5");
+        assertThat(textAfterSave(batcher, 1)).isEqualTo("after-5");
         assertThat(gateway.seen.get(4).chains()).isEqualTo("after-3");
       }
     }
@@ -93,7 +91,7 @@ class BatcherTokensTest {
         assertThatThrownBy(() -> client.resume(token).rating(7))
             .isInstanceOf(RefusedException.class);
         gateway.chainFates = "lost";
-        assertThat(save(batcher, 1)).isEqualTo("after-3");
+        assertThat(textAfterSave(batcher, 1)).isEqualTo("after-3");
       }
     }
   }
@@ -106,7 +104,7 @@ class BatcherTokensTest {
       try (Batcher batcher = client.batcher()) {
         saveTogether(batcher, tokens, 4);
         String shared = tokens.get(1L);
-        assertThat(tokens.values()).containsOnly(shared);
+        assertThat(tokens.values()).map(BatcherTokensTest::text).containsOnly(text(shared));
         for (ThrowingCallable read :
             List.<ThrowingCallable>of(
                 () -> client.resume(shared).homeFeed(1).page(null),
@@ -115,11 +113,11 @@ class BatcherTokensTest {
           assertThatThrownBy(read).isInstanceOf(RefusedException.class);
         }
         gateway.chainFates = "lost";
-        assertThat(save(batcher, 1)).doesNotContain(shared);
+        assertThat(textAfterSave(batcher, 1)).doesNotContain(text(shared));
         gateway.chainFates = "continued";
-        assertThat(save(batcher, 2)).doesNotContain(shared);
-        assertThat(save(batcher, 3)).endsWith(shared);
-        assertThat(save(batcher, 4)).endsWith(shared);
+        assertThat(textAfterSave(batcher, 2)).doesNotContain(text(shared));
+        assertThat(textAfterSave(batcher, 3)).endsWith(text(shared));
+        assertThat(textAfterSave(batcher, 4)).endsWith(text(shared));
       }
     }
   }
@@ -137,10 +135,10 @@ class BatcherTokensTest {
         assertRefused(() -> client.resume(shared).follows(3, 1));
         assertRefused(() -> client.resume(shared).following(4).page(null));
         gateway.chainFates = "lost";
-        assertThat(save(batcher, 1)).doesNotContain(shared);
+        assertThat(textAfterSave(batcher, 1)).doesNotContain(text(shared));
         gateway.chainFates = "continued";
         for (long friend = 2; friend <= 4; friend++) {
-          assertThat(save(batcher, friend)).endsWith(shared);
+          assertThat(textAfterSave(batcher, friend)).endsWith(text(shared));
         }
       }
     }
@@ -156,10 +154,10 @@ class BatcherTokensTest {
               assertRefused(() -> client.resume(tokenOf.apply(1)).rating(7));
               client.noteLossHeard(1, tokenOf.apply(1));
             });
-    assumeFalse(isOwed, "expected to fail: user 2 gets a second 409");
+    assertThat(isOwed).isFalse();
   }
 
-  /** While the three share a token, the client sees the same calls as in the test above. */
+  /** Only the marks in the tokens tell these calls from those of the test above. */
   @Test
   void aNoteMayReportAnEarlierReadOfAFriendsHomeFeed() throws Exception {
     boolean isOwed =
@@ -182,7 +180,59 @@ class BatcherTokensTest {
               Session friend = client.resume(tokenOf.apply(1));
               assertRefused(() -> friend.homeFeed(2).page(null));
             });
-    assumeTrue(isOwed, "expected to fail: user 2 is never told");
+    assertThat(isOwed).isTrue();
+  }
+
+  @Test
+  void usersAreToldApartAfterAReadHasGivenThemOneText() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 200, 404, 404, 404, 409, 409, 409)) {
+      Feedshift client = client(gateway);
+      Map<Long, String> tokens = new HashMap<>();
+      try (Batcher batcher = client.batcher()) {
+        saveTogether(batcher, tokens, 3);
+        gateway.session = "same-cut";
+        tokens.replaceAll((user, token) -> {
+          Session session = client.resume(token).viewer(user);
+          assertThat(session.post(new PostId(5, 5))).isEmpty();
+          return session.token();
+        });
+        gateway.session = null;
+        LongFunction<String> tokenOf = user -> requireNonNull(tokens.get(user));
+        assertRefused(() -> client.resume(tokenOf.apply(3)).homeFeed(3).page(null));
+        assertRefused(() -> client.resume(tokenOf.apply(1)).rating(7));
+        client.noteLossHeard(1, tokenOf.apply(1));
+        assertRefused(() -> client.resume(tokenOf.apply(1)).homeFeed(2).page(null));
+        assertThat(gateway.seen.get(7).session()).isEqualTo("same-cut");
+        gateway.chainFates = "lost";
+        assertThat(textAfterSave(batcher, 1)).doesNotContain(".");
+        gateway.chainFates = "continued";
+        assertThat(textAfterSave(batcher, 2)).endsWith(".after-2");
+        assertThat(textAfterSave(batcher, 3)).doesNotContain(".");
+      }
+    }
+  }
+
+  /** The gateway's JoinedSessionsTest and the TypeScript client's tests have the same marks. */
+  @Test
+  void aMarkNamesAnyActorAndADamagedOneIsLeftToTheGateway() {
+    Map.of(
+            0L,
+            "AQIAAAAYOgTC",
+            51L,
+            "AQJmAADCt5Q1",
+            Long.MAX_VALUE,
+            "AQKBgICAEAAAprBmEA",
+            1L << 62,
+            "AQL___________8BAACWb8Jp")
+        .forEach((actor, mark) -> {
+          HeldToken token = new HeldToken("a.b", actor);
+          assertThat(token).hasToString("a.b." + mark);
+          assertThat(HeldToken.parse("a.b." + mark)).isEqualTo(token);
+          for (String other : List.of(mark, "." + mark, "a." + mark + "A", "a.", "a.%", "")) {
+            assertThat(HeldToken.parse(other))
+                .isEqualTo(new HeldToken(other, RefusedTokens.ANYONE));
+          }
+        });
   }
 
   /** Users 1 to 3 lose one request. Says whether user 2's next token still reports that. */
@@ -198,7 +248,7 @@ class BatcherTokensTest {
         saveTogether(batcher, tokens, 3);
         calls.accept(client, tokenOf);
         gateway.chainFates = "lost";
-        return save(batcher, 2).contains(".");
+        return textAfterSave(batcher, 2).contains(".");
       }
     }
   }
@@ -213,7 +263,7 @@ class BatcherTokensTest {
         client.noteLossHeard(2, token);
         assertRefused(() -> client.resume(token).viewer(3).rating(7));
         gateway.chainFates = "lost";
-        assertThat(save(batcher, 1)).endsWith(token);
+        assertThat(textAfterSave(batcher, 1)).endsWith(text(token));
       }
     }
   }
@@ -228,7 +278,7 @@ class BatcherTokensTest {
         session.viewer(1).save(Event.of(1, 2, Instant.EPOCH).follow(8));
         assertRefused(() -> client.resume(session.token()).homeFeed(1).page(null));
         gateway.chainFates = "lost";
-        assertThat(save(batcher, 1)).isEqualTo("after-5");
+        assertThat(textAfterSave(batcher, 1)).isEqualTo("after-5");
       }
     }
   }
@@ -240,12 +290,11 @@ class BatcherTokensTest {
       try (Batcher batcher = client.batcher()) {
         Session session = client.resume(save(batcher, 1));
         assertThat(session.post(new PostId(5, 5))).isEmpty();
-        // Everyone who read at that moment has the same text.
         assertRefused(() -> client.resume(session.token()).rating(7));
         assertRefused(() -> client.resume("another").viewer(1).rating(7));
         client.noteLossHeard(1, "stale");
         gateway.chainFates = "lost";
-        assertThat(save(batcher, 1)).isEqualTo("after-5.after-1");
+        assertThat(textAfterSave(batcher, 1)).isEqualTo("after-5.after-1");
       }
     }
   }
@@ -276,13 +325,13 @@ class BatcherTokensTest {
       save(batcher, 1);
       gateway.chainFates = "lost";
       for (int actor = 2; actor <= 20; actor++) {
-        assertThat(save(batcher, actor)).doesNotContain(".");
+        assertThat(textAfterSave(batcher, actor)).doesNotContain(".");
       }
       gateway.chainFates = "continued";
       for (int actor = 1; actor < 20; actor++) {
-        assertThat(save(batcher, actor)).matches("after-\\d+\\.after-1?\\d");
+        assertThat(textAfterSave(batcher, actor)).matches("after-\\d+\\.after-1?\\d");
       }
-      assertThat(save(batcher, 99)).doesNotContain(".");
+      assertThat(textAfterSave(batcher, 99)).doesNotContain(".");
     }
   }
 
@@ -296,7 +345,7 @@ class BatcherTokensTest {
         String token = save(batcher, 1);
         assertThatThrownBy(() -> client.resume(token).rating(7))
             .isInstanceOf(RefusedException.class);
-        assertThat(save(batcher, 1)).isEqualTo("after-4.after-2");
+        assertThat(textAfterSave(batcher, 1)).isEqualTo("after-4.after-2");
       }
     }
   }
@@ -311,7 +360,7 @@ class BatcherTokensTest {
         String token = save(batcher, 1);
         gateway.chainFates = "continued";
         client.noteLossHeard(1, token);
-        assertThat(save(batcher, 1)).isEqualTo("after-3");
+        assertThat(textAfterSave(batcher, 1)).isEqualTo("after-3");
       }
     }
   }
@@ -328,6 +377,16 @@ class BatcherTokensTest {
 
   private static String save(Batcher batcher, long actor) throws Exception {
     return batcher.add(Event.of(actor, 1, Instant.EPOCH).follow(9)).get();
+  }
+
+  private static String textAfterSave(Batcher batcher, long actor) throws Exception {
+    HeldToken token = HeldToken.parse(save(batcher, actor));
+    assertThat(token.holder()).isEqualTo(actor);
+    return token.text();
+  }
+
+  private static String text(String token) {
+    return HeldToken.parse(token).text();
   }
 
   private static Feedshift client(ScriptedGateway gateway) {

@@ -193,7 +193,7 @@ class LostWritesTest {
       }
       var headers = Map.of(RefusedTokens.HISTORY_HEADER, List.of("" + restores));
       refused.add(
-          cookies.remove(actor),
+          new HeldToken(cookies.remove(actor), actor),
           actor,
           new Answer(409, HttpHeaders.of(headers, (a, b) -> true), new byte[0]));
       untold.remove(actor);

@@ -1,6 +1,7 @@
 package feedshift.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -23,6 +24,7 @@ final class ScriptedGateway implements AutoCloseable {
 
   final List<Seen> seen = new CopyOnWriteArrayList<>();
   volatile String behind = "";
+  volatile @Nullable String session;
   volatile @Nullable String chainFates = "continued";
 
   /** If it is set, refusals are those of a ready gateway, and name this field. */
@@ -101,7 +103,9 @@ final class ScriptedGateway implements AutoCloseable {
                   ? problems.remove()
                   : refusedField == null ? "<h1>No</h1>" : "{\"field\":\"" + refusedField + "\"}";
       if (!isProxy) {
-        exchange.getResponseHeaders().add("Feedshift-Session", "after-" + seen.size());
+        exchange
+            .getResponseHeaders()
+            .add("Feedshift-Session", requireNonNullElse(session, "after-" + seen.size()));
       }
       if (chainFates != null) {
         exchange.getResponseHeaders().add("Feedshift-Chains", chainFates);

@@ -59,8 +59,8 @@ class SessionsTest {
   void aBatchTakesOverNothingFromEarlierOnes() throws Exception {
     try (var gateway = new ScriptedGateway();
         Batcher batcher = client(gateway.url()).build().batcher()) {
-      assertThat(batcher.add(EVENT).get()).isEqualTo("after-1");
-      assertThat(batcher.add(EVENT).get()).isEqualTo("after-2");
+      assertThat(HeldToken.parse(batcher.add(EVENT).get()).text()).isEqualTo("after-1");
+      assertThat(HeldToken.parse(batcher.add(EVENT).get()).text()).isEqualTo("after-2");
       assertThat(gateway.seen).map(Seen::session).containsOnlyNulls();
     }
   }

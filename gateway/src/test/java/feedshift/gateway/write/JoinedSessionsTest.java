@@ -41,6 +41,22 @@ class JoinedSessionsTest {
     assertThat(sessionOf(read)).doesNotContain(".");
   }
 
+  /** These are the marks of the actors 0, 51, 2^63 - 1 and 2^62, as both clients write them. */
+  @Test
+  void aBatchersMarkAddsNothingAndTakesNothingAway() {
+    long id = 0;
+    for (String mark :
+        List.of("AQIAAAAYOgTC", "AQJmAADCt5Q1", "AQKBgICAEAAAprBmEA", "AQL___________8BAACWb8Jp")) {
+      api.headers.remove("feedshift-session");
+      api.headers.put("feedshift-session", sessionOf(api.write(checkin(++id, id))) + "." + mark);
+      Reply read = api.getBeforeCut("/v1/users/" + id + "/posts");
+      assertThat(read.ids()).containsExactly("" + id);
+      assertThat(sessionOf(read)).doesNotContain(".");
+      api.headers.put("feedshift-session", unmirroredWrite() + "." + mark);
+      assertThat(api.get("/v1/users/1/posts").status()).isEqualTo(503);
+    }
+  }
+
   @Test
   void aWriteContinuesOnlyItsOwnSidesChain() {
     api.headers.put(

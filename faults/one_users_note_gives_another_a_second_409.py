@@ -1,6 +1,6 @@
 """Users 51 and 52 share one request of a Batcher, which is lost with the east. 52's home feed gets 409, for which docs/client.md asks nothing
-of the app. 51's read with no viewer gets 409, and the app calls noteLossHeard(51, token) as it should. That wipes what 52 has heard,
-so 52 gets a second 409 after sending the post again.
+of the app. 51's read with no viewer gets 409, and the app calls noteLossHeard(51, token) as it should. That must not wipe what 52 has heard,
+or 52 gets a second 409 after sending the post again.
 
 Usage: SCRIPT bin/feedshift. Needs node and npm. The control is in the same run: for 61 and 62 the note comes before the home feed.
 """
@@ -23,7 +23,8 @@ const home = (user) => read(user, (session) => session.homeFeed(user).page());
 const noted = async (user) => (await read(user, (session) => session.restaurantFeed(7).page()), feedshift.noteLossHeard(user, tokens[user]));
 await once(process.stdin, "data");
 for (const user of [51, 53, 55, 61]) await Promise.all([900 + user, user, user + 1].map(post));
-console.log(tokens[51] === tokens[52] && tokens[61] === tokens[62]);
+const same = (a, b) => tokens[a].split(".")[0] === tokens[b].split(".")[0];
+console.log(same(51, 52) && same(61, 62));
 await once(process.stdin, "data");
 for (const user of [51, 53, 55]) (await home(user + 1), await noted(user));
 await noted(61);
@@ -42,7 +43,7 @@ def body(c):
             print(file=app.stdin, flush=True)
             return json.loads(app.stdout.readline())
 
-        with_the_east(c, lambda: print("the tokens are shared:", step()))
+        with_the_east(c, lambda: print("the requests are shared:", step()))
         got = step()
     if any(first != 409 for first, _ in got.values()):
         raise RuntimeError("the loss was not reported: %s" % got)

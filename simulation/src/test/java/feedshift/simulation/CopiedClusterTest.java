@@ -192,6 +192,20 @@ class CopiedClusterTest {
   }
 
   @Test
+  void oneDeletionOfTheClaimsReleasesDisksFromBeforeTheUpgrade() {
+    run.seconds(2);
+    probeAsAnEarlierRelease();
+    run.cluster().kill(run.cluster().all());
+    Arrays.stream(run.cluster().all()).forEach(it -> run.world().disk(it).delete("archive-claim"));
+    assertThat(purgeIn(run.snapshots(), 8)).contains("claims-of-east");
+    assertThat(purgeIn(run.snapshots(), 8)).contains("claims-of-east");
+
+    deleteFromArchive("claims-of-east");
+    run.seconds(4);
+    assertThat(claimsOf(EAST)).isEqualTo(3);
+  }
+
+  @Test
   void aCopyErasesInACopyOfTheArchive() {
     purgeOnOldSnapshots();
     run.cluster().archive.moveTo("copy", Map.of());

@@ -64,6 +64,9 @@ public final class Purger {
   /** Why the last round did not raise the horizon or cover short texts, or empty. */
   private String obstacle = "";
 
+  /** The same for the round under way. A wait would seem to end if a part of a round showed it. */
+  private String foundObstacle = "";
+
   private boolean knowsAllUpgraded;
   private boolean isInRound;
   private boolean isWidening;
@@ -275,7 +278,7 @@ public final class Purger {
               checkReleases(
                   true,
                   why -> {
-                    obstacle = why != null ? why : Objects.requireNonNullElse(uncovered, "");
+                    foundObstacle = why != null ? why : Objects.requireNonNullElse(uncovered, "");
                     pass(why == null ? raised(held, survey) : held, state);
                   }));
     });
@@ -290,8 +293,13 @@ public final class Purger {
     }
     String why = survey.whoNeedsCutsBefore(shown.cut());
     if (why != null) {
-      obstacle = why;
+      foundObstacle = why;
       return held;
+    }
+    if (isAwaited(held)
+        && foundObstacle.isEmpty()
+        && Positions.hold(held.horizon(), Positions.min(shown.positions(), held.wanted()))) {
+      foundObstacle = "a data center has yet to show some events from before the purge";
     }
     candidate = null;
     return new ErasureApi.Orders(
@@ -354,7 +362,7 @@ public final class Purger {
           if (attempts > 1) {
             takeCandidate(state, attempts - 1, onDone);
           } else {
-            obstacle =
+            foundObstacle =
                 "the "
                     + node.dc().other()
                     + " does not say which deletes it shows: "
@@ -366,6 +374,7 @@ public final class Purger {
 
   private void endRound(boolean isPurging) {
     isInRound = false;
+    obstacle = foundObstacle;
     if (isPurging && gap.compareTo(ROUTINE) < 0) {
       nextRound = loop.schedule(gap, this::round);
       gap = gap.plus(gap.dividedBy(4));

@@ -190,14 +190,12 @@ final class Survey {
         if (replica.finishedPurge() < orders.purge()
             || !replica.coversShortTexts()
             || !replica.clean().holds(Place.of(orders.wanted(), replica.partition()))) {
-          boolean isStuck = !replica.obstacle().isEmpty();
+          String obstacle = obstacleTo(replica, orders);
+          boolean isStuck = !obstacle.isEmpty();
           waits.add(
               new Wait(
                   node,
-                  "partition "
-                      + replica.partition()
-                      + ": "
-                      + (isStuck ? replica.obstacle() : "erasing"),
+                  "partition " + replica.partition() + ": " + (isStuck ? obstacle : "erasing"),
                   isStuck));
         }
       }
@@ -209,6 +207,18 @@ final class Survey {
       }
     });
     return waits;
+  }
+
+  /** A replica passes over orders that are ahead of its log, and knows of no obstacle then. */
+  private static String obstacleTo(ErasureApi.ReplicaReport replica, ErasureApi.Orders orders) {
+    Place wanted = Place.of(orders.wanted(), replica.partition());
+    boolean hasOrders =
+        replica.orders().purge() >= orders.purge()
+            && replica.orders().wanted().holds(wanted)
+            && (Purger.isAwaited(orders) || replica.orders().horizon().holds(wanted));
+    return hasOrders || !replica.obstacle().isEmpty()
+        ? replica.obstacle()
+        : "it has yet to save the order: its log is behind, or its disk fails";
   }
 
   /** The place of a partition through which all files of the data center are known to be clean. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,12 @@ public final class ClaimKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(ClaimKeeper.class);
   private static final String FOLDER = "archive-claim";
   private static final Saved NEVER_CLAIMED = new Saved(0, List.of(), List.of());
+
+  /** The state of a folder that was refused before its first claim. It outbids no claim. */
+  private static final Saved TURNED_AWAY = new Saved(1, List.of(), List.of());
+
+  private static final Duration LONGEST_ROUND = Duration.ofMinutes(1);
+  private static final Duration LONGEST_WAIT = EarlierOwner.WATCH.multipliedBy(2);
   private static final Duration RENEWAL = Duration.ofSeconds(10);
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final int WITNESSES = 2;
@@ -113,6 +120,9 @@ public final class ClaimKeeper {
   private volatile long founding = Long.MAX_VALUE;
   private volatile boolean hasFolder;
   private volatile boolean looksOriginal;
+  private volatile long roundBeganAt;
+  private volatile String whyUnclaimed = "";
+  private long awaitedSince;
   private int refusedRounds;
 
   private ClaimKeeper(Host host, Layout layout, Archive archive) {
@@ -127,12 +137,15 @@ public final class ClaimKeeper {
             .mapToObj(Partition::folderName)
             .anyMatch(host.disk().list()::contains);
     saved = readSaved();
+    roundBeganAt = host.nanoTime();
+    awaitedSince = roundBeganAt;
   }
 
   /** Call it before anything else uses the archive. */
   public static void start(Host host, Layout layout, Archive archive) {
     ClaimKeeper keeper = new ClaimKeeper(host, layout, archive);
     archive.setOwnership(Ownership.UNKNOWN);
+    archive.learnObstacleFrom(keeper::obstacle);
     host.serve(
         ASK,
         (_, _) ->
@@ -155,7 +168,15 @@ public final class ClaimKeeper {
     return Archive.ofNode("claims-of-" + dc, "");
   }
 
+  /** A call to a mount that hangs never fails, so only the time shows it. */
+  private String obstacle() {
+    return host.nanoTime() - roundBeganAt > LONGEST_ROUND.toNanos()
+        ? "its archive or its disk does not answer"
+        : whyUnclaimed;
+  }
+
   private void round() {
+    roundBeganAt = host.nanoTime();
     var _ =
         CompletableFuture.supplyAsync(this::look, archive.threads())
             .thenComposeAsync(
@@ -184,7 +205,22 @@ public final class ClaimKeeper {
       LOG.warn("This node erases nothing in the archive, since {}", refusal(archive, home));
       archive.setOwnership(Ownership.FOREIGN);
     }
+    if (reached != Ownership.AWAITED) {
+      awaitedSince = host.nanoTime();
+    }
+    whyUnclaimed = archive.isOwned() ? "" : explainWait(failure);
     loop.schedule(isSettled ? RENEWAL : RETRY, this::round);
+  }
+
+  /** It is empty while the wait for a first claim may still end by itself. */
+  private String explainWait(@Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause != null) {
+      return "it cannot claim its archive: " + cause.getMessage();
+    }
+    return host.nanoTime() - awaitedSince > LONGEST_WAIT.toNanos()
+        ? "it cannot claim its archive until the other log nodes of its data center answer it"
+        : "";
   }
 
   /**
@@ -216,14 +252,15 @@ public final class ClaimKeeper {
   }
 
   private Found look() {
+    var folder = file().disk().identity();
+    hasFolder = true;
     Claim own =
         new Claim(
-            hash(layout.node(host.node()).host() + " " + file().disk().identity()),
+            hash(layout.node(host.node()).host() + " " + folder),
             saved.stamp(),
             hash(archive.location()),
             hash(archive.identity()),
             founding);
-    hasFolder = true;
     Claim held = own.rivalIn(notice(host.node(), CLAIM));
     if (held != null) {
       own = own.at(saved.stampIn(held.identity()), founding);
@@ -293,6 +330,7 @@ public final class ClaimKeeper {
   private Ownership settle(Found found, Answers answers) {
     List<Owner> owners = answers.owners();
     if (!found.isProvenBy(owners)) {
+      rememberClaims();
       return Ownership.FOREIGN;
     }
     if (found.held() == null && found.neededWitnesses() == 0 && !archive.isOwned()) {
@@ -307,6 +345,21 @@ public final class ClaimKeeper {
     archive.readVisits(
         Arrays.stream(layout.nodes(home, Role.LOG)).mapToObj(layout::nameOf).toList());
     return renew(found, owners) ? Ownership.OWNED : Ownership.FOREIGN;
+  }
+
+  /**
+   * A folder that has met claims takes their deletion for the operator's word, as a former holder
+   * does. An earlier release's probe, which stays for ever, must not refuse it a second time.
+   */
+  private void rememberClaims() {
+    if (saved.stamp() == 0) {
+      try {
+        save(TURNED_AWAY);
+      } catch (UncheckedIOException e) {
+        // The round must still end in a refusal, since a node without a verdict archives nothing.
+        LOG.debug("The refusal of the archive's claim cannot be saved", e);
+      }
+    }
   }
 
   /** An archive that hides all its objects for a while has not had its claims deleted. */
@@ -340,7 +393,7 @@ public final class ClaimKeeper {
     looksOriginal = verdict != Ownership.FOREIGN;
     if (verdict == Ownership.FOREIGN) {
       own.putIn(notice(host.node(), hadLog && earlierOwner.knewThisNode() ? REFUSED : UNPROVEN));
-      save(new Saved(1, List.of(), List.of()));
+      save(TURNED_AWAY);
     }
     return verdict;
   }

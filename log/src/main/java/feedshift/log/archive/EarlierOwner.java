@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * none, but their probe is as good: each running node writes it again every minute.
  */
 final class EarlierOwner {
-  private static final Duration WATCH = ArchiveProbe.PERIOD.plusSeconds(15);
+  static final Duration WATCH = ArchiveProbe.PERIOD.plusSeconds(15);
 
   /** A peer that has just started needs a moment to find that its folder is a copy. */
   private static final int ROUNDS_WITH_A_PEER = 4;

@@ -171,12 +171,12 @@ public final class Eraser {
 
   /** It waits for the disk. */
   ErasureApi.ReplicaReport report() {
-
-    Progress.Pass whole = Progress.decode(note().content()).whole();
+    Progress progress = Progress.decode(note().content());
+    Progress.Pass whole = progress.whole();
     ErasureApi.PartitionOrders orders = saved.get();
     long finishedPurge = 0;
     Place clean = Places.START;
-    String why = obstacle;
+    String why = obstacleTo(progress.pass());
     if (whole != null && stillHolds(whole)) {
       if (whole.leftover().isEmpty()) {
         String kept = KeptTexts.explain(whole.files().done());
@@ -189,6 +189,16 @@ public final class Eraser {
     }
     return new ErasureApi.ReplicaReport(
         partition.number(), orders, finishedPurge, clean, why, saved.coverShortTexts());
+  }
+
+  /** A step that waits for the archive may never end, and then cannot say why. */
+  private String obstacleTo(Progress.@Nullable Pass running) {
+    Archive archive = partition.archive();
+    String why =
+        archive != null && running != null && running.stage() == Progress.Stage.ARCHIVE
+            ? archive.obstacle()
+            : "";
+    return why.isEmpty() ? obstacle : why;
   }
 
   /** What a pass that begins now covers, beside the log's own files. */
@@ -293,7 +303,7 @@ public final class Eraser {
       throw new Refused(Refused.Reason.NOT_READY, ClaimKeeper.refusal(archive, partition.home()));
     }
     if (ownership() == Ownership.AWAITED) {
-      // The wait ends by itself, so a purge is told of no obstacle.
+      // The archive names an obstacle if this wait will not end by itself.
       throw new Refused(Refused.Reason.NOT_READY, "");
     }
     if (ownership() == Ownership.UNKNOWN) {

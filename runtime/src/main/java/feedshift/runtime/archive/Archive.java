@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,7 @@ public final class Archive {
   private final Map<String, Long> failedUploads = new ConcurrentHashMap<>();
   private volatile Ownership ownership = Ownership.OWNED;
   private volatile @Nullable String claimedIdentity;
+  private volatile Supplier<String> obstacle = () -> "";
   private volatile List<Long> visits = List.of();
   private long lastVisit;
 
@@ -114,6 +116,15 @@ public final class Archive {
 
   public void setOwnership(Ownership ownership) {
     this.ownership = ownership;
+  }
+
+  /** Why work that needs the ownership may wait for ever, or empty. */
+  public String obstacle() {
+    return obstacle.get();
+  }
+
+  public void learnObstacleFrom(Supplier<String> source) {
+    obstacle = source;
   }
 
   /** A mount can put another store at the same location, where the ownership does not hold. */

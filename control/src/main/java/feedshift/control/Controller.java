@@ -357,6 +357,7 @@ final class Controller {
     flow.noteRemoteIsAbandoned(origin != null && DcState.isAbandoned(origin.peer()));
     keepers().forEach(keeper -> keeper.refresh(now));
     target.fleet.setHasViews(views.areInCopies());
+    target.fleet.setHasNewView(views.isVerifying());
   }
 
   private List<Long> advance(Shard[] shards, long now) {

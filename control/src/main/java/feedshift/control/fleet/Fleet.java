@@ -140,6 +140,7 @@ public final class Fleet {
   private final BitSet paused = new BitSet();
   private final BitSet givingWay = new BitSet();
   private boolean hasViews;
+  private boolean hasNewView;
   private long followedPlan = -1;
   private long fetchPatienceMillis = FETCH_PATIENCE_MILLIS;
 
@@ -346,6 +347,15 @@ public final class Fleet {
 
   public boolean hasViews() {
     return hasViews;
+  }
+
+  /** Says whether one of those views does not serve yet. */
+  public void setHasNewView(boolean hasAny) {
+    hasNewView = hasAny;
+  }
+
+  public boolean hasNewView() {
+    return hasNewView;
   }
 
   /** The copies for whose views neither their node's word nor a verification speaks. */

@@ -123,7 +123,8 @@ public record Shard(
    *     passed
    * @param verified the copies that have agreed since they were built, as a recorded set
    * @param fault the open mismatch, or empty. Only a {@code Comparison} or a rebuild ends it
-   * @param disputed the copies that must be heard before it ends, with each list copy's own bit
+   * @param disputed the copies that must be heard before it ends, with each list copy's own bit. With
+   *     no fault, these are the {@linkplain Shard#doubted doubted} ones
    */
   public record Check(
       boolean wanted, long cut, int verified, long entries, String fault, long disputed) {
@@ -184,12 +185,17 @@ public record Shard(
 
   /** The copies that must be heard before the open mismatch ends. */
   public long disputed() {
-    return check.disputed() & holders();
+    return check.disputed() & holders() & ~doubted();
+  }
+
+  /** The list copies whose mismatch has ended only because the row copies were freed. */
+  public long doubted() {
+    return check.fault().isEmpty() && !isOnRowStore() ? check.disputed() & LIST : 0;
   }
 
   /** Whether a list copy has differed and has yet to agree, though it may be freed meanwhile. */
   public boolean isListDisputed() {
-    return (check.disputed() & LIST) != 0;
+    return (check.disputed() & LIST & ~doubted()) != 0;
   }
 
   /** Whether the row copies agreed with the list copy just before their cutover, or have since. */
@@ -281,6 +287,12 @@ public record Shard(
   public Shard heldBy(long copies) {
     return new Shard(
         version, phase, wish, recorded(copies), check, epoch, epochCut, seats, isGrowing);
+  }
+
+  /** With its row copies freed, which ends a mismatch but proves no list copy right. */
+  public Shard withoutRowCopies() {
+    long lists = holders() & LIST;
+    return heldBy(lists).with(Check.NONE.withDisputed(check.disputed() & lists));
   }
 
   public Shard with(Seats next) {

@@ -1,7 +1,6 @@
 package feedshift.control.move;
 
 import feedshift.control.ledger.Shard;
-import feedshift.control.ledger.Shard.Check;
 import feedshift.control.ledger.Shard.Goal;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
@@ -46,8 +45,7 @@ public final class Commands {
     Shard wished = shard.with(wish.stop() == Stop.MISMATCH ? wish.with(Stop.NONE) : wish);
     return switch (shard.phase()) {
       case IDLE -> wished.in(Phase.CHECKING);
-      case FAILED ->
-          wished.in(Phase.CLEARING).heldBy(shard.holders() & Shard.LIST).with(Check.NONE);
+      case FAILED -> wished.in(Phase.CLEARING).withoutRowCopies();
       default -> wished;
     };
   }

@@ -74,6 +74,11 @@ public final class ViewKeeper {
     return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase() == Phase.BUILDING);
   }
 
+  /** Whether a view is in the digests, and does not serve yet. */
+  public boolean isVerifying() {
+    return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase() == Phase.VERIFYING);
+  }
+
   /** Whether a copy is whole only with some view. */
   public boolean areInCopies() {
     return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase().isPartOfCopies());
@@ -175,6 +180,12 @@ public final class ViewKeeper {
     // A mismatch can end the trust in every copy, and the view may be its cause.
     if (rows != 0 && !check.fault().isEmpty()) {
       return new Wait("shard " + number + ": " + check.fault(), true);
+    }
+    if (shard.doubted() != 0) {
+      return new Wait(
+          "shard %d: its list copy has differed; let a move compare it again, or restart %s"
+              .formatted(number, fleet.names(number, shard.doubted())),
+          shard.hasGoneBack() || shard.wish().paused());
     }
     long trusted = rows & check.verified();
     if (trusted == 0 && !(check.wanted() && check.cut() > 0 && check.cut() < state.firstCut())) {

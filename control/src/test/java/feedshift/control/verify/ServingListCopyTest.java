@@ -171,6 +171,124 @@ class ServingListCopyTest {
     assertThat(bench.status().of(View.LIKES).phase()).isEqualTo(ViewApi.Phase.VERIFYING);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"START", "ROLLBACK"})
+  void aNewViewWaitsForItAlthoughTheRowCopiesThatDifferedAreFreed(Action action) {
+    failInANewView(List.of(LIST));
+    bench.command(action);
+    bench.controller = bench.newLeader();
+    assertServesOn(() -> bench.store(LIST).serves(SHARD) && !doLikesServe());
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(this::areRowCopiesFreed);
+    assertThat(bench.status().of(View.LIKES).detail()).contains("restart list-4");
+
+    bench.restart(LIST);
+    enableLikes();
+    bench.runUntil(this::doLikesServe);
+    assertThat(bench.store(LIST).isWrong(SHARD)).isFalse();
+  }
+
+  @Test
+  void thatViewServesOnceFreshRowCopiesAgree() {
+    failInANewView(ROW_NODES);
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(this::areRowCopiesFreed);
+    bench.command(Action.START, false);
+    assertServesOn();
+    assertThat(doLikesServe()).isTrue();
+  }
+
+  @Test
+  void thatWaitDoesNotKeepRowCopiesFromReplacingALostListCopy() {
+    failInANewView(List.of(LIST));
+    bench.command(Action.ROLLBACK);
+    bench.frozen.add(LIST);
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.allAre(ShardState.MOVED), 60_000);
+  }
+
+  @Test
+  void aViewThatIsEnabledAfterAMismatchDoesNotWait() {
+    failBy(ROW_NODES);
+    bench.runUntil(this::servesRightly);
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(this::areRowCopiesFreed);
+    enableLikes();
+    bench.runUntil(this::doLikesServe);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startEndsTheOutageIfItsNodeIsLostBeforeItIsFreed(boolean verifiesFirst) {
+    failWhileItsNodeIsSilent();
+    if (verifiesFirst) {
+      bench.command(Action.VERIFY);
+    }
+    bench.command(Action.CUTOVER);
+    bench.run(40_000);
+    assertThat(bench.shard(SHARD).state()).isEqualTo(ShardState.FAILED);
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.allAre(ShardState.MOVED), 60_000);
+
+    bench.frozen.clear();
+    bench.run(50);
+    assertThat(bench.store(LIST).isWrong(SHARD)).isFalse();
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(this::areRowCopiesFreed);
+    assertThat(servesRightly()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESUME", "ROLLBACK"})
+  void aNodeThatReturnsDuringThatStartFreesIt(Action action) {
+    failWhileItsNodeIsSilent();
+    ROW_NODES.forEach(node -> bench.store(node).replayMillis = 10_000);
+    bench.command(Action.CUTOVER);
+    bench.command(Action.START);
+    bench.run(6000);
+    bench.command(action);
+    bench.run(500);
+    bench.frozen.clear();
+    bench.run(50);
+    assertThat(bench.store(LIST).isWrong(SHARD)).isFalse();
+    bench.runUntil(this::servesRightly);
+  }
+
+  /** A replay stands still while the archive is down. */
+  @Test
+  void aReplayThatStandsStillEndsWithoutAnOperatorOnceItCan() {
+    failBy(List.of(LIST));
+    bench.store(LIST).pace = 0;
+    bench.run(90_000);
+    assertThat(bench.shard(SHARD).holders()).containsExactly(LIST, ROW_A, ROW_B, ROW_C);
+    assertThat(bench.store(LIST).serves(SHARD)).isFalse();
+    bench.store(LIST).pace = 1;
+    bench.runUntil(this::servesRightly);
+  }
+
+  private void failWhileItsNodeIsSilent() {
+    hold();
+    bench.store(LIST).damage(SHARD);
+    bench.store(ROW_A).holdsDigests = true;
+    bench.command(Action.VERIFY);
+    bench.run(500);
+    bench.frozen.add(LIST);
+    bench.store(ROW_A).holdsDigests = false;
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
+  }
+
+  private void failInANewView(List<Integer> wrong) {
+    hold();
+    bench.stores.values().forEach(store -> store.hasFaultsOnlyInNewView = true);
+    wrong.forEach(node -> bench.store(node).damage(SHARD));
+    enableLikes();
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
+  }
+
+  private boolean doLikesServe() {
+    return bench.status().of(View.LIKES).phase() == ViewApi.Phase.SERVING;
+  }
+
   private void enableLikes() {
     ViewApi.Build build = new ViewApi.Build(View.LIKES, 1, true, new int[0], "");
     bench.stores.values().forEach(store -> store.builds = List.of(build));

@@ -48,7 +48,7 @@ def body(bin):
         say(summary(c))
         time.sleep(1)
         if CONTROL:
-            need(until(lambda: list(texts(c, 42, 4)) == ["right from list"], 90), "no replay")
+            need(until(lambda: shards(c)[shard]["blocked"], 90), "no replay")
         command(c, "start")
         seen, end, last = collections.Counter(), time.time() + 30, None
         while time.time() < end:

@@ -16,11 +16,15 @@ Before a cutover, the list copy and the row copies differed only in a view that 
 
 The list copy stays if some row copy agrees with it in all that reads can reach. The shard is `failed`, and the view waits.
 
+That left a second bug, which 0.9.2 has too. A `rollback` or `start` erased the mismatch with the row copies, and the view then served from the list copy as it was. Only the rollback was known; a test showed that `start` does the same.
+Now the shard's record keeps the list copies that differed, for as long as some view is being verified. The view waits until they agree with row copies, or are seen to be built anew. A replay at the rollback was weighed, but would stop the shard's reads for a view that nobody reads yet.
+It costs a restart of the list node, or another move, if the row copies were the wrong ones. A leader of 0.9.2 forgets the doubt.
+
 ## What is left
 
-As in 0.9.2, an operator ends such a mismatch, with `start` or with a restart of the list node. A rollback erases it, and the view then serves from the list copy as it is.
+As in 0.9.2, an operator ends such a mismatch, with `start` or with a restart of the list node.
 While the mismatch is open, a further fault in that list copy sets off no replay. Nodes up to 0.9.2 do not report which part of a digest is read, so with them the list copy is still replayed.
 
 ## Test
 
-`ServingListCopyTest.itServesOnThroughAMismatchInAViewThatDoesNotServeYet`.
+`ServingListCopyTest.itServesOnThroughAMismatchInAViewThatDoesNotServeYet`, and `aNewViewWaitsForItAlthoughTheRowCopiesThatDifferedAreFreed`.

@@ -26,11 +26,19 @@ It costs availability. Row copies that are all wrong now stop their shard's read
 | --- | --- |
 | The rollback waits for a witness, unless it is forced | The contract says that a rollback works from every state. With dead row nodes it is what ends the outage |
 | Replay the row copies first | A copy that is known to be in doubt would answer for the whole of that replay |
-| Bar the fresh list copy until it agrees | Then any bug in the row store's code, or in its digests, stops a shard's reads in the middle of a move until an operator comes. Users' input has set off [such bugs](digests-depend-on-the-sharding.md) |
+
+### A list node that builds wrongly every time
+
+At first the fresh list copy served uncompared, so such a node served its second build. Now a list copy that two separate row builds have outvoted is barred, in the record of the verdict. Control compares each fresh build by itself, and only agreement or a `rollback` lifts the bar.
+The bar is a spare bit in the record. A leader of 0.9.2 ignores it. Row copies that differ only in an earlier release's totals bar nothing.
+
+This costs availability, and was rejected once for that reason. Control cannot tell such a node from a bug in the row store's code or digests, and users' input has set off [such bugs](digests-depend-on-the-sharding.md).
+So row copies that are all wrong in one way now stop their shard's reads until an operator comes, as they do after a cutover. The status says so, and a `rollback` ends the outage at once. A 503 was judged better than an answer that three copies contradict.
+Replaying the row copies without an operator was weighed. It would destroy the evidence, and not help against a bug.
 
 ## What is left
 
-- A list node that builds wrongly every time serves its second build. The mismatch stays in the status. Nothing tells that fault from one in the row store's code.
+- A `rollback` lets the fresh list copy serve, even one that is asked for before its comparison. So does a mismatch in which no two row copies agree.
 - After a rollback without a witness, the list copy serves uncompared until one returns. It is as well proven as any list copy after a restart, since its replay is checked against the log's checksums.
 - The source of a second move is not replayed before the cutover. Its copies are each other's witnesses, and the sums name no shard, so the whole data center would stop.
 - A copy that goes wrong after its verification serves until the next one, and a view that is only on the list store is compared with nothing (K11). Copies that are all built wrongly in one way [have no witness](rows-take-over-without-a-witness.md) (K10).
@@ -38,5 +46,5 @@ It costs availability. Row copies that are all wrong now stop their shard's read
 
 ## Test
 
-`ServingListCopyTest`, and `faults/wrong_list_copy_serves_on_after_a_rollback.py`. `aListNodeThatAlwaysBuildsWronglyLosesItsReads` shows the first thing that is left, and is expected to fail.
+`ServingListCopyTest`, and `faults/wrong_list_copy_serves_on_after_a_rollback.py`. `aListNodeThatAlwaysBuildsWronglyLosesItsReads` shows the bar. `aWrongListCopyDoesNotServeWhileNoRowCopyIsLive` shows the second thing that is left, and is expected to fail.
 `Bench` required a holder in the serving store at every step. It now excuses a list copy from the verdict against it until it is a holder again.

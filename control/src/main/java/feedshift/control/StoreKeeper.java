@@ -382,7 +382,8 @@ final class StoreKeeper {
     boolean isUnserved =
         shard.isOnRowStore()
             ? fleet.isUnserved(number, shard)
-            : shard.wish().mayTakeOver() && fleet.hasLostListCopies(number);
+            : shard.check().barsList()
+                || (shard.wish().mayTakeOver() && fleet.hasLostListCopies(number));
     return shard.wish().throttled() && !(isUnserved && !isBlocked[number])
         ? BackgroundPace.Work.THROTTLED
         : BackgroundPace.Work.FLAT_OUT;
@@ -437,8 +438,13 @@ final class StoreKeeper {
         && shard.wish().paused()) {
       detail = "finish waits for resume";
     }
+    String bar =
+        (shard.barred() & Shard.LIST) == 0
+            ? ""
+            : "the list copy on %s answers no reads until it agrees with the row copies, or a rollback lets it serve as it is"
+                .formatted(fleet.names(number, shard.barred() & Shard.LIST));
     detail =
-        Stream.concat(fleet.shortages(number), Stream.of(detail))
+        Stream.concat(fleet.shortages(number), Stream.of(detail, bar))
             .filter(text -> !text.isEmpty())
             .collect(Collectors.joining("; "));
     return new ShardStatus(

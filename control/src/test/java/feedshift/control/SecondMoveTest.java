@@ -5,6 +5,8 @@ import static feedshift.control.Layouts.ROW_B;
 import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.control.ledger.Checkpoint;
 import feedshift.control.ledger.Ledger;
@@ -17,6 +19,7 @@ import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
+import feedshift.runtime.Refused;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,6 +62,30 @@ class SecondMoveTest {
     EVEN.forEach(node -> bench.store(node).spoiledShard = -1);
     move();
     assertThat(serving()).isOne();
+  }
+
+  /** It is expected to fail, and is skipped while it does. */
+  @Test
+  void aMismatchOfTheSumsLeavesOtherShardsTheirReads() {
+    move();
+    EVEN.forEach(node -> bench.store(node).damage(2));
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> !bench.shard(2).mismatch().isEmpty());
+    bench.run(100);
+    assumeTrue(bench.shard(3).live().length > 0, "expected to fail: every shard is barred");
+  }
+
+  /** It is expected to fail, and is skipped while it does. */
+  @Test
+  void oneShardCutsOverAlone() {
+    holdAtReady();
+    try {
+      bench.commands(new Command(Action.CUTOVER, new int[] {2}, true, true, "test", 0));
+    } catch (Refused expected) {
+      abort("expected to fail: " + expected.getMessage());
+    }
+    bench.runUntil(() -> bench.shard(2).state() == ShardState.MOVED);
+    assertThat(bench.shard(3).state()).isEqualTo(ShardState.READY);
   }
 
   @Test

@@ -123,12 +123,24 @@ public record Shard(
    *     passed
    * @param verified the copies that have agreed since they were built, as a recorded set
    * @param fault the open mismatch, or empty. Only a {@code Comparison} or a rebuild ends it
-   * @param disputed the copies that must be heard before it ends, with each list copy's own bit. With
-   *     no fault, these are the {@linkplain Shard#doubted doubted} ones
+   * @param disputed the copies that must be heard before it ends, with each list copy's own bit.
+   *     With no fault, these are the {@linkplain Shard#doubted doubted} ones
+   * @param barsList row copies have outvoted those list copies before a cutover
    */
   public record Check(
-      boolean wanted, long cut, int verified, long entries, String fault, long disputed) {
+      boolean wanted,
+      long cut,
+      int verified,
+      long entries,
+      String fault,
+      long disputed,
+      boolean barsList) {
     public static final Check NONE = new Check(false, 0, 0, 0, "", 0);
+
+    public Check(
+        boolean wanted, long cut, int verified, long entries, String fault, long disputed) {
+      this(wanted, cut, verified, entries, fault, disputed, false);
+    }
 
     /** The cut at which the copies last agreed, or 0 if a later verification has not passed. */
     public long passedCut() {
@@ -136,19 +148,23 @@ public record Shard(
     }
 
     public Check at(long newCut) {
-      return new Check(true, newCut, verified, entries, fault, disputed);
+      return new Check(true, newCut, verified, entries, fault, disputed, barsList);
     }
 
     public Check withVerified(long copies) {
-      return new Check(wanted, cut, (int) copies, entries, fault, disputed);
+      return new Check(wanted, cut, (int) copies, entries, fault, disputed, barsList);
     }
 
     public Check withDisputed(long copies) {
-      return new Check(wanted, cut, verified, entries, fault, copies);
+      return new Check(wanted, cut, verified, entries, fault, copies, barsList);
+    }
+
+    public Check barringList(boolean bars) {
+      return new Check(wanted, cut, verified, entries, fault, disputed, bars);
     }
 
     public Check calledOff() {
-      return new Check(false, 0, verified, entries, fault, disputed);
+      return new Check(false, 0, verified, entries, fault, disputed, barsList);
     }
   }
 
@@ -217,9 +233,10 @@ public record Shard(
     return hasGoneBack() && phase == Phase.VERIFYING;
   }
 
-  /** The row copies that must answer no reads until a verification has passed them. */
+  /** The copies that must answer no reads until a verification has passed them. */
   public long barred() {
-    return rowsAreRead() ? held & ROWS & ~check.verified() : 0;
+    long lists = check.barsList() ? check.disputed() & holders() & LIST : 0;
+    return lists | (rowsAreRead() ? held & ROWS & ~check.verified() : 0);
   }
 
   /** The row copies that the last verification passed without. */
@@ -291,8 +308,8 @@ public record Shard(
 
   /** With its row copies freed, which ends a mismatch but proves no list copy right. */
   public Shard withoutRowCopies() {
-    long lists = holders() & LIST;
-    return heldBy(lists).with(Check.NONE.withDisputed(check.disputed() & lists));
+    return heldBy(holders() & LIST)
+        .with(Check.NONE.withDisputed(check.disputed() & LIST).barringList(check.barsList()));
   }
 
   public Shard with(Seats next) {
@@ -315,8 +332,10 @@ public record Shard(
     return new Shard(version, phase, wish, held, check, epoch, epochCut, seats, grows);
   }
 
+  /** A doubt ends with a cutover, since the way back has a comparison of its own. */
   public Shard onOtherStoreFrom(long cut) {
-    return inEpoch(epoch + 1, cut);
+    return with(check.withDisputed(check.disputed() & ~doubted()).barringList(false))
+        .inEpoch(epoch + 1, cut);
   }
 
   public Shard inEpoch(int next, long fromCut) {

@@ -42,9 +42,15 @@ public record StoredShard(
 
   /** Stored at the end of the record or checkpoint, where releases before 0.5.0 skip it. */
   public record Addendum(Stop stop, boolean acceptsLatency, long disputed) {
+    /** A bit of {@code disputed} that no copy has, so earlier releases pass it over. */
+    private static final long BARS_LIST = 1L << 63;
+
     static Addendum of(Shard shard) {
+      Check check = shard.check();
       return new Addendum(
-          shard.wish().stop(), shard.wish().acceptsLatency(), shard.check().disputed());
+          shard.wish().stop(),
+          shard.wish().acceptsLatency(),
+          check.disputed() | (check.barsList() ? BARS_LIST : 0));
     }
   }
 
@@ -99,12 +105,16 @@ public record StoredShard(
           case FINISHED -> Goal.FINISHED;
           case ROW, STOPPED_BY_MISMATCH, STOPPED_BY_LATENCY, ROW_THOUGH_SLOW -> Goal.ROW;
         };
+    // Releases before 0.5.0 imply every list bit, and later ones may have stored them so.
+    boolean barsList =
+        (more.disputed() & Addendum.BARS_LIST) != 0 && (more.disputed() & Shard.LIST) != Shard.LIST;
+    long disputed = barsList ? more.disputed() & ~Addendum.BARS_LIST : more.disputed();
     return new Shard(
         version,
         phase,
         new Wish(aim, more.stop(), more.acceptsLatency(), paused, throttled),
         held,
-        new Check(wanted, cut, verified, entries, fault, more.disputed()),
+        new Check(wanted, cut, verified, entries, fault, disputed, barsList),
         epoch,
         epochCut,
         seats,

@@ -22,7 +22,10 @@ public final class Commands {
       case RESUME -> liftStop(shard.with(wish.pausing(false)));
       case VERIFY -> verify(shard);
       case CUTOVER -> cutOver(shard);
-      case ROLLBACK -> shard.with(Wish.NONE.acceptingLatency(wish.acceptsLatency()));
+      case ROLLBACK ->
+          shard
+              .with(Wish.NONE.acceptingLatency(wish.acceptsLatency()))
+              .with(shard.check().barringList(false));
       case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? shard.aimedAt(Goal.FINISHED) : shard;
       case REBALANCE -> shard; // it concerns all shards together, so Controller sees to it
     };

@@ -23,7 +23,7 @@ public final class RecentMismatches {
     for (int number = 0; number < shards.size(); number++) {
       Shard shard = shards.get(number);
       String fault = shard.check().fault();
-      if (shard.isOnRowStore() && !fault.isEmpty()) {
+      if ((shard.isOnRowStore() || shard.check().barsList()) && !fault.isEmpty()) {
         if (found.putIfAbsent(number, new Found(fault, now)) == null) {
           LOG.warn("Shard {}: {}", number, fault);
         }

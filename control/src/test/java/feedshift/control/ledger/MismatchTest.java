@@ -5,6 +5,7 @@ import static feedshift.control.Layouts.ROW_A;
 import static feedshift.control.Layouts.ROW_B;
 import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import feedshift.control.Bench;
 import feedshift.core.api.ControlApi.Action;
@@ -75,6 +76,19 @@ class MismatchTest {
     });
     assertThat(Arrays.stream(bench.shard(SHARD).live()))
         .noneMatch(node -> bench.store(node).isWrong(SHARD));
+  }
+
+  /** It is expected to fail, and is skipped while it does. */
+  @Test
+  void aTieInAViewThatServesFailsNoOtherRead() {
+    move();
+    List.of(LIST, ROW_A, ROW_B, ROW_C).forEach(this::buildLikes);
+    bench.commands(Command.enable(View.LIKES, "test"));
+    bench.runUntil(() -> bench.status().of(View.LIKES).phase() == ViewApi.Phase.SERVING);
+    // A node reports one digest for all that it serves, so the fault may as well be the view's.
+    damageAndVerify(ROW_A, ROW_C);
+    assumeFalse(
+        bench.plan(SHARD).bars(ROW_B), "expected to fail: each row copy is barred as a whole");
   }
 
   @Test

@@ -5,13 +5,16 @@ import static feedshift.control.Layouts.ROW_A;
 import static feedshift.control.Layouts.ROW_B;
 import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import feedshift.control.Bench;
+import feedshift.control.ledger.Checkpoint;
+import feedshift.control.ledger.Ledger;
 import feedshift.core.api.ControlApi.Action;
 import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.ShardState;
 import feedshift.core.api.ViewApi;
+import feedshift.core.config.Dc;
 import feedshift.core.config.View;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -63,13 +66,15 @@ class ServingListCopyTest {
     assertServesOn();
   }
 
-  @Test
-  void wrongRowCopiesCostItOneReplay() {
+  @ParameterizedTest
+  @EnumSource(names = {"START", "ROLLBACK"})
+  void anOperatorEndsTheOutageThatWrongRowCopiesCause(Action action) {
     failBy(ROW_NODES);
-    bench.runUntil(this::servesRightly);
-    bench.command(Action.VERIFY);
-    assertServesOn();
+    bench.runUntil(() -> bench.shard(SHARD).blocked());
     assertThat(bench.shard(SHARD).state()).isEqualTo(ShardState.FAILED);
+    bench.command(action);
+    assertThat(bench.runUntil(this::servesRightly)).isLessThan(action == Action.START ? 3000 : 50);
+    assertServesOn();
   }
 
   @ParameterizedTest
@@ -85,7 +90,7 @@ class ServingListCopyTest {
     bench.command(Action.START);
     bench.runUntil(() -> {
       assertThat(bench.shard(SHARD).state()).isNotIn(ShardState.READY, ShardState.MOVED);
-      return servesRightly();
+      return bench.store(LIST).serves(SHARD);
     });
     bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
   }
@@ -105,13 +110,72 @@ class ServingListCopyTest {
     bench.runUntil(this::areRowCopiesFreed);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"START", "VERIFY", "PAUSE", "CUTOVER"})
+  void aListNodeThatAlwaysBuildsWronglyLosesItsReads(Action action) {
+    failByItsNode();
+    bench.command(action);
+    assertAnswersNoReads();
+    byte[] saved = Checkpoint.CODEC.encode(bench.ledger.checkpoint(1));
+    assertThat(new Ledger(bench.layout, Dc.EAST, Checkpoint.CODEC.decode(saved)).shards())
+        .isEqualTo(bench.ledger.shards());
+    bench.controller = bench.newLeader();
+    assertAnswersNoReads();
+  }
+
+  @Test
+  void itServesAgainOnceItsNodeIsMended() {
+    failByItsNode();
+    bench.runUntil(() -> bench.shard(SHARD).blocked());
+    assertThat(bench.shard(SHARD).detail()).contains("list-4", "a rollback lets it serve");
+    bench.restart(LIST);
+    bench.runUntil(this::servesRightly);
+  }
+
+  @Test
+  void theRowCopiesTakeOverOnceThatNodeIsStopped() {
+    failByItsNode();
+    assertAnswersNoReads();
+    bench.frozen.add(LIST);
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.allAre(ShardState.MOVED), 60_000);
+    assertThat(bench.shard(SHARD).live()).contains(ROW_A, ROW_B, ROW_C);
+    assertThat(bench.ledger.shard(SHARD).check().disputed()).isZero();
+  }
+
+  @Test
+  void itStaysBarredIfRowCopiesPassWhileItsNodeIsAway() {
+    failByItsNode();
+    assertAnswersNoReads();
+    bench.frozen.add(LIST);
+    bench.command(Action.START, false);
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.READY, 60_000);
+    bench.frozen.clear();
+    assertAnswersNoReads();
+  }
+
+  @Test
+  void rowCopiesWithAnEarlierReleasesTotalsDoNotBarIt() {
+    hold();
+    ROW_NODES.forEach(node -> bench.store(node).giveOldTotals(SHARD));
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
+    bench.runUntil(this::servesRightly);
+  }
+
   /** It is expected to fail, and is skipped while it does. */
   @Test
-  void aListNodeThatAlwaysBuildsWronglyLosesItsReads() {
-    bench.store(LIST).spoiledShard = SHARD;
+  void aWrongListCopyDoesNotServeWhileNoRowCopyIsLive() {
     bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.frozen.addAll(ROW_NODES);
+    bench.restart(LIST);
+    bench.store(LIST).spoiledShard = SHARD;
+    bench.command(Action.ROLLBACK);
     bench.run(20_000);
-    assumeTrue(bench.plan(SHARD).bars(LIST), "expected to fail: its second build serves");
+    assumeFalse(
+        answersReads() && !bench.ledger.shard(SHARD).isOnRowStore(),
+        "expected to fail: it serves uncompared");
   }
 
   @Test
@@ -166,7 +230,7 @@ class ServingListCopyTest {
     bench.stores.values().forEach(store -> store.hasFaultsOnlyInNewView = true);
     (areRowsWrong ? ROW_NODES : List.of(LIST)).forEach(node -> bench.store(node).damage(SHARD));
     enableLikes();
-    assertServesOn(() -> bench.store(LIST).serves(SHARD));
+    assertStays(this::answersReads);
     assertThat(bench.shard(SHARD).state()).isEqualTo(ShardState.FAILED);
     assertThat(bench.status().of(View.LIKES).phase()).isEqualTo(ViewApi.Phase.VERIFYING);
   }
@@ -177,7 +241,7 @@ class ServingListCopyTest {
     failInANewView(List.of(LIST));
     bench.command(action);
     bench.controller = bench.newLeader();
-    assertServesOn(() -> bench.store(LIST).serves(SHARD) && !doLikesServe());
+    assertStays(() -> answersReads() && !doLikesServe());
     bench.command(Action.ROLLBACK);
     bench.runUntil(this::areRowCopiesFreed);
     assertThat(bench.status().of(View.LIKES).detail()).contains("restart list-4");
@@ -210,7 +274,7 @@ class ServingListCopyTest {
   @Test
   void aViewThatIsEnabledAfterAMismatchDoesNotWait() {
     failBy(ROW_NODES);
-    bench.runUntil(this::servesRightly);
+    bench.runUntil(() -> bench.shard(SHARD).blocked());
     bench.command(Action.ROLLBACK);
     bench.runUntil(this::areRowCopiesFreed);
     enableLikes();
@@ -264,6 +328,12 @@ class ServingListCopyTest {
     assertThat(bench.store(LIST).serves(SHARD)).isFalse();
     bench.store(LIST).pace = 1;
     bench.runUntil(this::servesRightly);
+  }
+
+  private void failByItsNode() {
+    bench.store(LIST).spoiledShard = SHARD;
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
   }
 
   private void failWhileItsNodeIsSilent() {
@@ -331,7 +401,15 @@ class ServingListCopyTest {
   }
 
   private boolean servesRightly() {
-    return bench.store(LIST).serves(SHARD) && !bench.store(LIST).isWrong(SHARD);
+    return answersReads() && !bench.store(LIST).isWrong(SHARD);
+  }
+
+  private boolean answersReads() {
+    return bench.store(LIST).serves(SHARD) && !bench.plan(SHARD).bars(LIST);
+  }
+
+  private void assertAnswersNoReads() {
+    assertStays(() -> !answersReads());
   }
 
   private boolean areRowCopiesFreed() {
@@ -340,13 +418,13 @@ class ServingListCopyTest {
   }
 
   private void assertServesOn() {
-    assertServesOn(this::servesRightly);
+    assertStays(this::servesRightly);
   }
 
-  private void assertServesOn(BooleanSupplier serves) {
+  private void assertStays(BooleanSupplier condition) {
     long end = bench.now + 10_000;
     bench.runUntil(() -> {
-      assertThat(serves.getAsBoolean()).isTrue();
+      assertThat(condition.getAsBoolean()).isTrue();
       return bench.now >= end;
     });
   }

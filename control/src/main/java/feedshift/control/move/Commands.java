@@ -1,7 +1,6 @@
 package feedshift.control.move;
 
 import feedshift.control.ledger.Shard;
-import feedshift.control.ledger.Shard.Check;
 import feedshift.control.ledger.Shard.Goal;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
@@ -23,7 +22,10 @@ public final class Commands {
       case RESUME -> liftStop(shard.with(wish.pausing(false)));
       case VERIFY -> verify(shard);
       case CUTOVER -> cutOver(shard);
-      case ROLLBACK -> shard.with(Wish.NONE.acceptingLatency(wish.acceptsLatency()));
+      case ROLLBACK ->
+          shard
+              .with(Wish.NONE.acceptingLatency(wish.acceptsLatency()))
+              .with(shard.check().barringList(false));
       case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? shard.aimedAt(Goal.FINISHED) : shard;
       case REBALANCE -> shard; // it concerns all shards together, so Controller sees to it
     };
@@ -46,8 +48,7 @@ public final class Commands {
     Shard wished = shard.with(wish.stop() == Stop.MISMATCH ? wish.with(Stop.NONE) : wish);
     return switch (shard.phase()) {
       case IDLE -> wished.in(Phase.CHECKING);
-      case FAILED ->
-          wished.in(Phase.CLEARING).heldBy(shard.holders() & Shard.LIST).with(Check.NONE);
+      case FAILED -> wished.in(Phase.CLEARING).withoutRowCopies();
       default -> wished;
     };
   }

@@ -64,15 +64,13 @@ class StuckPurgeTest {
   @Test
   void anotherSideThatDoesNotShowTheDeletes() {
     run.post(EAST);
-    // A cluster's first purge would name the silent nodes for another reason.
-    Purges.purge(cluster, run.app(), EAST);
-    int[] stores = cluster.layout.allStoreNodes(WEST);
-    Arrays.stream(stores).forEach(run.world()::pause);
+    run.seconds(2);
+    run.world().partition(logs, cluster.nodes(WEST, Role.LOG));
     run.delete(EAST);
     run.app().answer(EAST, Purges.START);
     assertStuckOn("has yet to show");
 
-    Arrays.stream(stores).forEach(run.world()::resume);
+    run.world().heal();
     assertEnds();
   }
 

@@ -15,7 +15,7 @@ The decoder takes the next piece's bytes for the rest of the torn block, and the
 ## Fix
 
 `GzipEnding` looks for whatever people put after a torn file: the header of another gzip piece, plain text, a line end of two bytes, and zeros. It also looks for the size of a member whose end the decoder has missed.
-An unfinished member with any of these is refused like a damaged one, and the error says how to unpack it. By estimate, one true cut in 2,000 is refused too.
+An unfinished member with any of these is refused like a damaged one, and the error says how to unpack it. By estimate, one true cut in 2,000 was refused too, until [a later fix](plain-export-after-a-gzip-cut-saves-a-garbled-event.md).
 
 The first fix refused every member without a checksum. That was taken back before the release, since it broke the promise that `--partial` saves every event before a torn line.
 

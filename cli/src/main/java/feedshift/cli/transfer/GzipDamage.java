@@ -1,5 +1,6 @@
 package feedshift.cli.transfer;
 
+import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,9 +25,13 @@ record GzipDamage(long soundBytes, String flaw) {
     AtomicLong sound = new AtomicLong();
     AtomicLong members = new AtomicLong();
     GzipEnding ending = new GzipEnding();
+    // The decoder steps back at each member's end. The buffer keeps those bytes from passing twice.
+    InputStream watched =
+        new BufferedInputStream(
+            new TeeInputStream(CloseShieldInputStream.wrap(compressed), ending));
     try (GzipCompressorInputStream gzip =
         GzipCompressorInputStream.builder()
-            .setInputStream(new TeeInputStream(CloseShieldInputStream.wrap(compressed), ending))
+            .setInputStream(watched)
             .setDecompressConcatenated(true)
             .setOnMemberEnd(checked -> {
               sound.set(checked.getBytesRead());
@@ -37,7 +42,9 @@ record GzipDamage(long soundBytes, String flaw) {
         gzip.transferTo(OutputStream.nullOutputStream());
       } catch (EOFException _) {
         if (!ending.isOnlyCut(members.get(), gzip.getBytesRead() - sound.get())) {
-          return new GzipDamage(sound.get(), "cut short, and other bytes seem to follow the cut");
+          return new GzipDamage(
+              sound.get(),
+              "cut short, and other bytes seem to follow the cut (a mere cut seldom looks like that)");
         }
       }
       return null;

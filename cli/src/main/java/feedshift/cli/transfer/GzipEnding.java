@@ -1,7 +1,8 @@
 package feedshift.cli.transfer;
 
 import java.io.OutputStream;
-import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Watches gzip data go by, to tell a file that is only cut short from one in which something
@@ -18,10 +19,10 @@ final class GzipEnding extends OutputStream {
   private static final int LAST_SYSTEM = 19;
   private static final int UNKNOWN_SYSTEM = 255;
 
-  /** The last eight bytes, with the newest on top, and the two before them. */
+  /** The last eight bytes, with the newest on top, and the eight before them. */
   private long last;
 
-  private char beforeLast;
+  private long beforeLast;
 
   private long headers;
   private long sinceHeader;
@@ -30,7 +31,7 @@ final class GzipEnding extends OutputStream {
 
   @Override
   public void write(int next) {
-    beforeLast = (char) (beforeLast >>> Byte.SIZE | byteAt(0) << Byte.SIZE);
+    beforeLast = beforeLast >>> Byte.SIZE | last << (Long.SIZE - Byte.SIZE);
     last = last >>> Byte.SIZE | (long) next << (Long.SIZE - Byte.SIZE);
     zeros = byteAt(7) == 0 ? zeros + 1 : 0;
     sinceLostSector = zeros >= SECTOR_BYTES ? 0 : sinceLostSector + 1;
@@ -57,7 +58,7 @@ final class GzipEnding extends OutputStream {
 
   /** The ten bytes of RFC 1952: the magic, deflate, flags, a time, the level and the system. */
   private boolean endsWithAHeader() {
-    return beforeLast == 0x8b1f
+    return beforeLast >>> (Long.SIZE - Short.SIZE) == 0x8b1f
         && byteAt(0) == 8
         && byteAt(1) < 32
         && byteAt(6) <= 4
@@ -65,10 +66,8 @@ final class GzipEnding extends OutputStream {
   }
 
   private boolean endsWithText() {
-    return (byteAt(6) == '\r' && byteAt(7) == '\n')
-        || IntStream.range(0, Long.BYTES)
-            .map(this::byteAt)
-            .allMatch(value -> value == '\n' || (value >= ' ' && value <= '~'));
+    ByteBuffer tail = ByteBuffer.allocate(2 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    return TextEnding.isText(tail.putLong(beforeLast).putLong(last).array());
   }
 
   private int byteAt(int index) {

@@ -226,6 +226,26 @@ class InputFilesTest {
   }
 
   @Test
+  void joinedGzipPiecesThatAreOnlyCutAreSoundInThePipesCopyToo() throws IOException {
+    byte[] second = gzip(export("AAAA", "BBBB", 60));
+    try (Spool copy = new Spool()) {
+      copy.out().write(join(gzip(B + "\n"), Arrays.copyOf(second, second.length - 20)));
+      assertThat(GzipDamage.in(copy.fromStart())).isNull();
+    }
+  }
+
+  @Test
+  void noPlainExportAfterACutGivesOutAGarbledEvent() throws IOException {
+    String text = export("", "AAAA", 60);
+    byte[] whole = gzip(text);
+    byte[] next = bytes(export("AAAA", "BBBB", 1));
+    for (int length = 10; length < whole.length - 8; length++) {
+      Path torn = Files.write(temp.resolve("torn"), join(Arrays.copyOf(whole, length), next));
+      assertThat(upToFlaw(torn)).as("%d bytes", length).isEmpty();
+    }
+  }
+
+  @Test
   void noBytesAfterACutInAGzipMemberGiveOutAGarbledEvent() throws IOException {
     String text = export("", "AAAA", 60);
     byte[] whole = gzip(text);

@@ -9,13 +9,13 @@ import time
 from clients_lib import warm
 
 
-def with_all_disks(c, write, while_down=lambda: None):
+def with_all_disks(c, write, while_down=lambda: None, copy="copy"):
     """Takes a snapshot of every disk of the running cluster, lets write() run, and puts the snapshot back."""
     pids = [n["pid"] for n in c.file["nodes"]]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     time.sleep(0.2)
-    data, copy = os.path.join(c.dir, "data"), os.path.join(c.top, "copy")
+    data, copy = os.path.join(c.dir, "data"), os.path.join(c.top, copy)
     shutil.copytree(data, copy)
     for pid in pids:
         os.kill(pid, signal.SIGCONT)

@@ -20,7 +20,7 @@ The other side calls a chain lost only once it holds what is left, which is then
 Giving that token to all actors of the lost chain would be simpler. But a second restore to the same copy would then give 409 to users who had lost nothing.
 
 In 0.9.1, two restores with no write through the batcher between them still looked like one. Since 0.9.2, each report of a loss names the newest eras in `Feedshift-History`. A 409 from before the batcher knew of the loss counts only if those have not changed. Both models now have that case.
-The cost is one needless 409 if a side merely restarts in between. A 409 that the app reports from another process has no such header, and still counts.
+The cost is one needless 409 if a side merely restarts in between. A 409 that the app reports from another process has no such header, which has [a file of its own](note-from-another-process-hides-a-deeper-loss.md).
 
 A 409 that another process got is still unseen, for [the same reasons](batcher-hides-a-loss-after-a-minute.md) as before.
 

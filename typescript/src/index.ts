@@ -1,8 +1,8 @@
 import { Batcher } from "./batcher.js";
 import { digits } from "./encoding.js";
-import { HeldToken } from "./held-token.js";
+import { HistoryProbe } from "./history-probe.js";
 import { RefusedTokens } from "./refused-tokens.js";
-import { Session, type SessionOptions } from "./session.js";
+import { held, Session, type SessionOptions } from "./session.js";
 import { type Options, Transport } from "./transport.js";
 import type { Id } from "./types.js";
 
@@ -16,10 +16,12 @@ export type { Batcher, Options, Session, SessionOptions };
 /** A client of one cluster. Keep one for the whole app, since it learns which gateways are quick. */
 export class Feedshift {
   private readonly transport: Transport;
+  private readonly probe: HistoryProbe;
   private readonly refused = new RefusedTokens();
 
   constructor(options: Options) {
     this.transport = new Transport(options);
+    this.probe = new HistoryProbe(this.transport);
   }
 
   /** A session, such as one user's visit. */
@@ -36,6 +38,6 @@ export class Feedshift {
    * so that their later tokens no longer report that loss.
    */
   noteLossHeard(user: Id, refusedToken: string): void {
-    this.refused.name(HeldToken.parse(refusedToken), digits(user));
+    this.refused.name(held(refusedToken ?? ""), digits(user), (token) => this.probe.ask(token));
   }
 }

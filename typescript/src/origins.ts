@@ -9,7 +9,7 @@ export class Origins {
   /** Each holder's latest trace, which no number of calls by a few others pushes out. */
   private readonly byHolder = new Recent<{ text: string; origin: string }>();
   private readonly byToken = new Recent<string>();
-  private isNeeded = false;
+  isNeeded = false;
 
   /** A client without a batcher keeps nothing. */
   begin(): void {

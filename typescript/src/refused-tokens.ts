@@ -2,13 +2,19 @@ import type { HeldToken } from "./held-token.js";
 import { Origins } from "./origins.js";
 import { Recent } from "./recent.js";
 
-const HISTORY_HEADER = "Feedshift-History";
+export const HISTORY_HEADER = "Feedshift-History";
 const MOST = 20_000;
 
-/** When a gateway told of a loss. Each restore changes what it calls the cluster's history. */
+/** What a gateway calls the cluster's history, which each restore changes. */
+export interface History {
+  /** It may be empty, or yet to come. */
+  name?: string;
+}
+
+/** When a gateway told of a loss. */
 export interface Moment {
   number: number;
-  history?: string;
+  history: History;
 }
 
 /** When a token was last refused, and its refused reads whose reader the app has not named. */
@@ -27,8 +33,8 @@ export class RefusedTokens {
   private readonly heard = new Recent<Moment>(MOST);
   private moments = 0;
 
-  now(headers?: Headers): Moment {
-    return { number: ++this.moments, history: headers?.get(HISTORY_HEADER) ?? undefined };
+  now(headers: Headers): Moment {
+    return { number: ++this.moments, history: { name: headers.get(HISTORY_HEADER) ?? "" } };
   }
 
   add(token: HeldToken, viewer: string, headers: Headers): void {
@@ -51,14 +57,18 @@ export class RefusedTokens {
     }
   }
 
-  /** The app's word replaces what was presumed. The read may have been in another process. */
-  name(token: HeldToken, reader: string): void {
+  /** The app's word replaces what was presumed. `probe` is for a read in another process. */
+  name(token: HeldToken, reader: string, probe: (token: string) => History): void {
     const known = this.refusals.get(`${token}`);
-    for (const read of known?.presumed ?? []) {
-      this.heard.delete(read);
+    if (known) {
+      for (const read of known.presumed) {
+        this.heard.delete(read);
+      }
+      known.presumed.clear();
+      this.book(token, reader, known.moment);
+    } else if (this.origins.isNeeded) {
+      this.book(token, reader, { number: ++this.moments, history: probe(token.text) });
     }
-    known?.presumed.clear();
-    this.book(token, reader, known?.moment ?? this.now());
   }
 
   /**
@@ -70,9 +80,9 @@ export class RefusedTokens {
     return (
       refused !== undefined &&
       (refused.number > found.number ||
-        !refused.history ||
-        !found.history ||
-        refused.history === found.history)
+        !refused.history.name ||
+        !found.history.name ||
+        refused.history.name === found.history.name)
     );
   }
 

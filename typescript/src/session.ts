@@ -22,6 +22,10 @@ export interface SessionOptions {
 /** A cookie can hold anything, and the gateway must be the one to judge it. */
 const SENDABLE = /^[!-~]{0,16000}$/;
 
+export function held(token: string): HeldToken {
+  return HeldToken.parse(SENDABLE.test(token) ? token : "damaged");
+}
+
 /**
  * A series of calls, each of which sees all that the earlier ones wrote or saw, in either data
  * center. Its calls take turns, so give each user their own.
@@ -40,7 +44,7 @@ export class Session {
   ) {
     this.viewer = viewer === undefined ? undefined : digits(viewer, "viewer");
     this.forEntries = includeLikes ? { include: "likes" } : {};
-    this.state = HeldToken.parse(SENDABLE.test(token ?? "") ? (token ?? "") : "damaged");
+    this.state = held(token ?? "");
   }
 
   /** The state of this session, which fits in a cookie. */

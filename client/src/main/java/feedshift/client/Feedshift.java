@@ -12,9 +12,11 @@ public final class Feedshift {
   private static final Pattern SENDABLE = Pattern.compile("[!-~]{0,16000}");
 
   private final Transport transport;
+  final HistoryProbe probe;
 
   private Feedshift(Transport transport) {
     this.transport = transport;
+    probe = new HistoryProbe(transport);
   }
 
   /** Begins a client for the gateways of the nearest data center, with the cluster's app token. */
@@ -29,9 +31,12 @@ public final class Feedshift {
 
   /** Goes on with a session whose {@link Session#token} the app has kept. */
   public Session resume(String token) {
+    return new Session(transport, held(token));
+  }
+
+  private static HeldToken held(String token) {
     // A cookie can hold anything, and the gateway must be the one to judge it.
-    return new Session(
-        transport, HeldToken.parse(SENDABLE.matcher(token).matches() ? token : "damaged"));
+    return HeldToken.parse(SENDABLE.matcher(token).matches() ? token : "damaged");
   }
 
   /** Starts a batcher, which has a thread of its own until it is closed. */
@@ -45,7 +50,7 @@ public final class Feedshift {
    * itself if it has a viewer, or is of the user's own home feed.
    */
   public void noteLossHeard(long user, String refusedToken) {
-    transport.refused().name(HeldToken.parse(refusedToken), user);
+    transport.refused().name(held(refusedToken), user, probe::ask);
   }
 
   /** The settings of a client. */

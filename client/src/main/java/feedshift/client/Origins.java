@@ -21,6 +21,10 @@ final class Origins {
     isNeeded = true;
   }
 
+  synchronized boolean isNeeded() {
+    return isNeeded;
+  }
+
   synchronized String of(HeldToken token) {
     Trace own = byHolder.get(token.holder());
     return own != null && own.token().equals(token)

@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The latest tokens with which a read was told of a loss. Each refusal counts for one reader, whom
@@ -26,15 +28,15 @@ final class RefusedTokens {
   /**
    * When a gateway told of a loss.
    *
-   * @param history what it called the cluster's history, which each restore changes. May be empty
+   * @param history what it called the cluster's history, which each restore changes. It may be
+   *     empty, or yet to come
    */
-  record Moment(long number, String history) {
+  record Moment(long number, CompletableFuture<String> history) {
     /** A read that was refused before a further restore has not told of what that one lost. */
     boolean covers(Moment found) {
-      return number > found.number
-          || history.isEmpty()
-          || found.history.isEmpty()
-          || history.equals(found.history);
+      String then = history.getNow("");
+      String now = found.history.getNow("");
+      return number > found.number || then.isEmpty() || now.isEmpty() || then.equals(now);
     }
   }
 
@@ -45,7 +47,11 @@ final class RefusedTokens {
   private long moments;
 
   synchronized Moment now(Answer answer) {
-    return new Moment(++moments, answer.headers().firstValue(HISTORY_HEADER).orElse(""));
+    return new Moment(++moments, CompletableFuture.completedFuture(historyIn(answer)));
+  }
+
+  static String historyIn(Answer answer) {
+    return answer.headers().firstValue(HISTORY_HEADER).orElse("");
   }
 
   synchronized void add(HeldToken token, long viewer, Answer answer) {
@@ -64,14 +70,21 @@ final class RefusedTokens {
     }
   }
 
-  /** The app's word replaces what was presumed. The read may have been in another process. */
-  synchronized void name(HeldToken token, long reader) {
+  /**
+   * The app's word replaces what was presumed.
+   *
+   * @param probe gives the history for a read that was in another process
+   */
+  synchronized void name(
+      HeldToken token, long reader, Function<String, CompletableFuture<String>> probe) {
     Refusal known = refusals.get(token);
     if (known != null) {
       known.presumed().forEach(heard::remove);
       known.presumed().clear();
+      book(token, reader, known.moment());
+    } else if (origins.isNeeded()) {
+      book(token, reader, new Moment(++moments, probe.apply(token.text())));
     }
-    book(token, reader, known == null ? new Moment(++moments, "") : known.moment());
   }
 
   private Refusal refuse(HeldToken token, Answer answer) {

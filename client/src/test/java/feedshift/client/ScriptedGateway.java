@@ -35,6 +35,9 @@ final class ScriptedGateway implements AutoCloseable {
 
   volatile boolean isProxy;
 
+  /** The cluster's history. A probe for it is no part of the script. */
+  volatile String history = "first";
+
   /** The status of {@code /readyz}, which is no part of the script. */
   volatile int readiness = 503;
 
@@ -65,6 +68,14 @@ final class ScriptedGateway implements AutoCloseable {
             exchange.sendResponseHeaders(readiness, -1);
             exchange.close();
           }
+        });
+    server.createContext(
+        HistoryProbe.PATH,
+        exchange -> {
+          exchange.getResponseHeaders().add("Feedshift-Session", "probed");
+          exchange.getResponseHeaders().add("Feedshift-History", history);
+          exchange.sendResponseHeaders(409, -1);
+          exchange.close();
         });
     server.start();
   }
@@ -107,6 +118,7 @@ final class ScriptedGateway implements AutoCloseable {
             .getResponseHeaders()
             .add("Feedshift-Session", requireNonNullElse(session, "after-" + seen.size()));
       }
+      exchange.getResponseHeaders().add("Feedshift-History", history);
       if (chainFates != null) {
         exchange.getResponseHeaders().add("Feedshift-Chains", chainFates);
       }

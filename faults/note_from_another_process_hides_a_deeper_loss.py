@@ -1,0 +1,58 @@
+"""User 51 saves two posts through a batcher, and a restore loses the second. Another process gets the 409, and the app calls noteLossHeard.
+A second restore loses the first post too, before the batcher has saved anything. 51 must be told again, and only once.
+
+Usage: SCRIPT bin/feedshift [control]. Needs node and npm. The control has no second restore, so 51 must not be told again.
+"""
+
+import subprocess
+import time
+
+from apps_lib import running, typescript
+from clients_lib import CONTROL, main, urls, warm
+from lost_lib import with_all_disks
+
+PROGRAM = """
+import { Feedshift } from "feedshift-client";
+import { createInterface } from "node:readline";
+const [near, token] = process.argv.slice(1);
+const feedshift = new Feedshift({ gateways: near.split(","), token }), batcher = feedshift.batcher();
+for await (const line of createInterface({ input: process.stdin })) {
+  const [verb, what] = line.split(" ");
+  console.log(verb === "note" ? feedshift.noteLossHeard(51, what) : await batcher.add({ actor: 51, id: what, time: Date.now(), type: "checkin", restaurant: 7 }));
+}
+"""
+
+
+def body(c):
+    warm(c)
+    command = ["node", "--input-type=module", "-e", PROGRAM, "--", urls(c, "east"), c.file["app_token"]]
+    with running(command, cwd=typescript(c.bin, c.top), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as app:
+
+        def ask(line):
+            print(line, file=app.stdin, flush=True)
+            return app.stdout.readline().strip()
+
+        def read_and_note(token):
+            status = c.get("/v1/users/51/feed?viewer=51", headers={"Feedshift-Session": token})[0]
+            if status == 409:
+                ask("note " + token)
+                time.sleep(1)
+            return status
+
+        def first_loss():
+            ask("post 1")
+            token = with_all_disks(c, lambda: ask("post 2"), copy="later")
+            warm(c)
+            if read_and_note(token) != 409:
+                raise RuntimeError("the first loss was not reported")
+
+        if CONTROL:
+            first_loss()
+        else:
+            with_all_disks(c, first_loss)
+            warm(c)
+        got = [read_and_note(ask("post %d" % post)) for post in (3, 4)]
+    return got == [200 if CONTROL else 409, 200], "51's reads after two more posts gave %s" % got
+
+
+main(body)

@@ -4,9 +4,11 @@ import collections
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -144,6 +146,44 @@ class Link:
             except OSError:
                 pass
         source.close()
+
+
+class SlowLink(Link):
+    is_slow = False
+
+    def carry(self, source, sink, is_answer):
+        link = self
+
+        class Paced:
+            def __getattr__(self, name):
+                return getattr(source, name)
+
+            def recv(self, size):
+                data = source.recv(size)
+                time.sleep(len(data) / 2e6 * link.is_slow)
+                return data
+
+        super().carry(Paced(), sink, is_answer)
+
+
+RESTAURANT = 0x1122334455667788
+FACTS = re.compile(b"(" + re.escape(struct.pack("<q", RESTAURANT)) + b".{12})(.{4}[\x29])", re.S)
+# A multiple of CRC-32C's polynomial, so checksums pass it, as they do a fault in memory. It turns five stars into one.
+FLIP = 0x105EC76F1 << 5
+
+
+class Stars(Link):
+    def carry(self, source, sink, is_answer):
+        link = self
+
+        class Sink:
+            shutdown = sink.shutdown
+
+            def sendall(self, data):
+                flip = lambda m: m[1] + (int.from_bytes(m[2], "little") ^ FLIP).to_bytes(5, "little")
+                sink.sendall(FACTS.sub(flip, data) if link.garbles and is_answer else data)
+
+        super().carry(source, Sink(), is_answer)
 
 
 class Linked(Cluster):

@@ -6,32 +6,11 @@ With `dead`, a row node dies before the cutover, so the copies are never renewed
 """
 
 import collections
-import re
-import struct
 import sys
 import time
 
 from fs import until
-from proof_lib import CONTROL, ROWS, Link, Linked, command, main, need, reach, review, say, shards
-
-RESTAURANT = 0x1122334455667788
-FACTS = re.compile(b"(" + re.escape(struct.pack("<q", RESTAURANT)) + b".{12})(.{4}[\x29])", re.S)
-# A multiple of CRC-32C's polynomial, so checksums pass it, as they do a fault in memory. It turns five stars into one.
-FLIP = 0x105EC76F1 << 5
-
-
-class Stars(Link):
-    def carry(self, source, sink, is_answer):
-        link = self
-
-        class Sink:
-            shutdown = sink.shutdown
-
-            def sendall(self, data):
-                flip = lambda m: m[1] + (int.from_bytes(m[2], "little") ^ FLIP).to_bytes(5, "little")
-                sink.sendall(FACTS.sub(flip, data) if link.garbles and is_answer else data)
-
-        super().carry(source, Sink(), is_answer)
+from proof_lib import CONTROL, RESTAURANT, ROWS, Linked, Stars, command, main, need, reach, review, say, shards
 
 
 def body(bin):

@@ -10,25 +10,7 @@ import collections
 import time
 
 from fs import until
-from proof_lib import CONTROL, ROWS, Link, Linked, any_wrong, bulk, command, main, need, review, say, shard_of, shards, summary, texts
-
-
-class SlowLink(Link):
-    is_slow = False
-
-    def carry(self, source, sink, is_answer):
-        link = self
-
-        class Paced:
-            def __getattr__(self, name):
-                return getattr(source, name)
-
-            def recv(self, size):
-                data = source.recv(size)
-                time.sleep(len(data) / 2e6 * link.is_slow)
-                return data
-
-        super().carry(Paced(), sink, is_answer)
+from proof_lib import CONTROL, ROWS, Link, Linked, SlowLink, any_wrong, bulk, command, main, need, review, say, shard_of, shards, summary, texts
 
 
 def body(bin):

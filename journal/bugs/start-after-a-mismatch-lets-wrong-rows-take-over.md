@@ -16,6 +16,8 @@ All three row copies were built wrongly, so control replayed the list copy. A `s
 
 A failed shard takes no further step while its list copy is being replayed. It waits in `FAILED` too, so that a rollback and a `start` do not get round the rule. A list node that is dead or lacks room is not waited for.
 
+A later test of the core, by a model, got round it with `verify`, `rollback` and `start`, since the first took the shard out of `FAILED`. The rule now holds in that verification too, and for as long as the list copy is barred.
+
 ## Test
 
-`ServingListCopyTest.wrongRowCopiesDoNotTakeOverDuringThatReplay`, and `faults/start_after_a_mismatch_lets_wrong_rows_take_over.py`.
+`ServingListCopyTest.wrongRowCopiesDoNotTakeOverDuringThatReplay`, and `faults/start_after_a_mismatch_lets_wrong_rows_take_over.py`. For the way round it, `aVerificationDoesNotLiftTheWaitForThatReplay` and `faults/verify_lifts_the_wait_for_a_list_copys_replay.py`.

@@ -461,7 +461,7 @@ final class StoreKeeper {
         mismatch,
         detail,
         isBlocked[number],
-        shard.check().wanted(),
+        shard.check().wanted() && !shard.rowsAreOnlyWitnesses(),
         shard.check().passedCut(),
         trial.shadowing(number, shard, isOnProbation));
   }

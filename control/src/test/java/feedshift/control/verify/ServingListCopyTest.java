@@ -95,6 +95,37 @@ class ServingListCopyTest {
     bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
   }
 
+  @Test
+  void aVerificationDoesNotLiftTheWaitForThatReplay() {
+    failBy(ROW_NODES);
+    bench.store(LIST).replayMillis = 12_000;
+    ROW_NODES.forEach(node -> bench.store(node).spoiledShard = SHARD);
+    for (Action action : List.of(Action.VERIFY, Action.ROLLBACK, Action.START)) {
+      bench.run(500);
+      bench.command(action);
+    }
+    assertStays(() -> !bench.ledger.shard(SHARD).isOnRowStore());
+  }
+
+  @Test
+  void wrongRowCopiesDoNotTakeOverWhileABarredCopysNodeRestarts() {
+    ROW_NODES.forEach(node -> bench.store(node).spoiledShard = SHARD);
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shard(SHARD).blocked());
+    bench.command(Action.START);
+    bench.run(500);
+    bench.restart(LIST);
+    bench.store(LIST).replayMillis = 12_000;
+    assertStays(() -> !bench.ledger.shard(SHARD).isOnRowStore());
+  }
+
+  @Test
+  void aShardThatWaitsForWitnessesShowsNoVerificationToWaitFor() {
+    rollBackWithoutRowNodes(true);
+    bench.run(500);
+    assertThat(bench.status().shards()).noneMatch(shard -> shard.verifying());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRollbackWithoutAWitnessComparesItWhenOneReturns(boolean isFinished) {

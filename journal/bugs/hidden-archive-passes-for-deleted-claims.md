@@ -27,7 +27,8 @@ An original that starts without its mount keeps its claims. Demanding an older o
 
 ## What is left
 
-These come from reading. A node that has never held a claim cannot tell a hidden archive from a new one. That is so in a copy of a release before 0.9.2, and for a node that is added to a copy.
+These come from reading. A node that has never held a claim cannot tell a bucket that hides its objects from a new one. That is so in a copy of a release before 0.9.2, and for a node that is added to a copy.
+For a folder, [a later fix](claim-on-a-mount-point-carries-over.md) covers those nodes.
 A mount in the instant between the comparison and the write passes too.
 
 ## Test

@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 record Claim(long holder, long stamp, long location, long identity, long founding) {
   /** The claim that a notice holds, if any. One that was copied to another archive is none. */
   @Nullable Claim rivalIn(Notice notice) {
+    Claim held = readFrom(notice);
+    return held != null && (held.location == location || held.identity == identity) ? held : null;
+  }
+
+  /** The claim that a notice holds, whichever archive it was made in. */
+  static @Nullable Claim readFrom(Notice notice) {
     long[] held = notice.read(5);
-    return held != null && (held[2] == location || held[3] == identity)
-        ? new Claim(held[0], held[1], held[2], held[3], held[4])
-        : null;
+    return held == null ? null : new Claim(held[0], held[1], held[2], held[3], held[4]);
   }
 
   void putIn(Notice notice) {

@@ -70,7 +70,7 @@ public final class ClaimKeeper {
     }
 
     Saved renewed(long identity, long next, List<Run> known) {
-      return new Saved(next, known, new Run(identity, next).before(stamps()));
+      return new Saved(Math.max(stamp, next), known, new Run(identity, next).before(stamps()));
     }
 
     private Stream<Run> stamps() {
@@ -87,8 +87,8 @@ public final class ClaimKeeper {
   private static final String FOLDER = "archive-claim";
   private static final Saved NEVER_CLAIMED = new Saved(0, List.of(), List.of());
 
-  /** The state of a folder that was refused before its first claim. It outbids no claim. */
-  private static final Saved TURNED_AWAY = new Saved(1, List.of(), List.of());
+  /** The stamp of a folder that was refused before its first claim. It outbids no claim. */
+  private static final long TURNED_AWAY = 1;
 
   private static final Duration LONGEST_ROUND = Duration.ofMinutes(1);
   private static final Duration LONGEST_WAIT = EarlierOwner.WATCH.multipliedBy(2);
@@ -110,11 +110,18 @@ public final class ClaimKeeper {
   private final Dc home;
   private final Archive archive;
   private final Loop loop;
-  private final EarlierOwner earlierOwner;
 
   /** Whether the node started with a log. A new disk without one is no sign of a copy. */
   private final boolean hadLog;
 
+  private volatile EarlierOwner earlierOwner;
+
+  /**
+   * The hashes of the archive's identity, at the last look and where the node last became owner.
+   */
+  private volatile long seenIdentity;
+
+  private volatile long ownedIdentity;
   private volatile Saved saved;
   private volatile long runId;
   private volatile long founding = Long.MAX_VALUE;
@@ -261,12 +268,18 @@ public final class ClaimKeeper {
             hash(archive.location()),
             hash(archive.identity()),
             founding);
+    if (own.identity() != seenIdentity) {
+      // What the node has seen in the folder under a mount says nothing about the mounted one.
+      seenIdentity = own.identity();
+      earlierOwner = new EarlierOwner(host, layout, archive);
+      looksOriginal = false;
+    }
     Claim held = own.rivalIn(notice(host.node(), CLAIM));
     if (held != null) {
       own = own.at(saved.stampIn(held.identity()), founding);
     }
     Found found = new Found(own, held, 0, 0, List.of());
-    if (found.isOwn() || (held == null && archive.isOwned())) {
+    if (found.isOwn() || (held == null && ownsArchiveOf(own))) {
       return found;
     }
     if (held != null) {
@@ -286,6 +299,10 @@ public final class ClaimKeeper {
       }
     }
     return new Found(own, null, claims, latestFounding, heardAbroad);
+  }
+
+  private boolean ownsArchiveOf(Claim own) {
+    return archive.isOwned() && own.identity() == ownedIdentity;
   }
 
   private List<Run> heardAbroadBy(int node) {
@@ -330,10 +347,10 @@ public final class ClaimKeeper {
   private Ownership settle(Found found, Answers answers) {
     List<Owner> owners = answers.owners();
     if (!found.isProvenBy(owners)) {
-      rememberClaims();
+      rememberClaims(found.own());
       return Ownership.FOREIGN;
     }
-    if (found.held() == null && found.neededWitnesses() == 0 && !archive.isOwned()) {
+    if (found.held() == null && found.neededWitnesses() == 0 && !ownsArchiveOf(found.own())) {
       Ownership verdict = judgeFirstClaim(found.own(), answers);
       if (verdict != Ownership.OWNED) {
         return verdict;
@@ -351,15 +368,19 @@ public final class ClaimKeeper {
    * A folder that has met claims takes their deletion for the operator's word, as a former holder
    * does. An earlier release's probe, which stays for ever, must not refuse it a second time.
    */
-  private void rememberClaims() {
-    if (saved.stamp() == 0) {
+  private void rememberClaims(Claim own) {
+    if (saved.stampIn(own.identity()) == 0) {
       try {
-        save(TURNED_AWAY);
+        saveRefusal(own);
       } catch (UncheckedIOException e) {
         // The round must still end in a refusal, since a node without a verdict archives nothing.
         LOG.debug("The refusal of the archive's claim cannot be saved", e);
       }
     }
+  }
+
+  private void saveRefusal(Claim own) {
+    save(saved.renewed(own.identity(), TURNED_AWAY, saved.runs()));
   }
 
   /** An archive that hides all its objects for a while has not had its claims deleted. */
@@ -386,16 +407,29 @@ public final class ClaimKeeper {
 
   /** A refusal is kept among the claims, so it outlasts a restart, and ends as a claim does. */
   private Ownership judgeOwnFolder(Claim own, Set<Integer> answering) {
-    if (saved.stamp() > 0) {
+    if (hasMetClaimsOf(own)) {
+      rememberClaims(own);
       return isUnproven(own) ? Ownership.FOREIGN : Ownership.OWNED;
     }
     Ownership verdict = earlierOwner.judge(answering);
     looksOriginal = verdict != Ownership.FOREIGN;
     if (verdict == Ownership.FOREIGN) {
       own.putIn(notice(host.node(), hadLog && earlierOwner.knewThisNode() ? REFUSED : UNPROVEN));
-      save(TURNED_AWAY);
+      saveRefusal(own);
     }
     return verdict;
+  }
+
+  /**
+   * Whether the folder has a stamp in this archive. One that was moved or mounted anew has another
+   * identity, but this node's objects among its claims still name the former one.
+   */
+  private boolean hasMetClaimsOf(Claim own) {
+    return saved.stampIn(own.identity()) > 0
+        || (saved.stamp() > 0
+            && Stream.of(CLAIM, REFUSED, UNPROVEN)
+                .map(suffix -> Claim.readFrom(notice(host.node(), suffix)))
+                .anyMatch(it -> it != null && saved.stampIn(it.identity()) > 0));
   }
 
   private boolean isUnproven(Claim own) {
@@ -457,6 +491,7 @@ public final class ClaimKeeper {
       return false;
     }
     archive.limitOwnershipTo(identity);
+    ownedIdentity = found.own().identity();
     return true;
   }
 

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +76,54 @@ class HiddenArchiveTest {
     store.keys().stream().filter(key -> key.contains("claims-of-")).forEach(store::delete);
     seconds(2);
     assertThat(overwrites()).isTrue();
+  }
+
+  @Test
+  void aClaimOnTheEmptyFolderDoesNotHoldInAnEarlierReleasesArchive() {
+    claimTheEmptyFolderOverAnEarlierRelease();
+    uncover();
+    assertNoOverwriteForTwoMinutes();
+  }
+
+  @Test
+  void aStampFromTheEmptyFolderExcusesNothingAfterARestart() {
+    claimTheEmptyFolderOverAnEarlierRelease();
+    world.kill(0);
+    uncover();
+    restartOn(world.disk(0).snapshot());
+    assertNoOverwriteForTwoMinutes();
+  }
+
+  @Test
+  void aNewClusterClaimsAnArchiveThatIsMountedLate() {
+    hide(Cover.UNMOUNTED);
+    restartOn(world.disk(0).snapshot());
+    uncover();
+    seconds(65);
+    assertThat(overwrites()).isTrue();
+  }
+
+  private void claimTheEmptyFolderOverAnEarlierRelease() {
+    seconds(1);
+    world.boot(
+        0,
+        host -> {
+          Archive archive = new Archive(host, folderOf(host), "cluster/log");
+          byte[] probe = ".".repeat(16).getBytes(StandardCharsets.US_ASCII);
+          archive.threads().execute(() -> archive.put("probe", Source.of(probe), probe.length));
+        });
+    seconds(1);
+    hide(Cover.UNMOUNTED);
+    restartOn(world.disk(0).snapshot());
+    assertThat(overwrites()).isTrue();
+  }
+
+  /** The node's next probe falls within this time, so the archive no longer looks hidden. */
+  private void assertNoOverwriteForTwoMinutes() {
+    for (int second = 0; second < 120; second++) {
+      assertThat(overwrites()).as("after %d s", second).isFalse();
+      seconds(1);
+    }
   }
 
   /** Returns the original's disk. */

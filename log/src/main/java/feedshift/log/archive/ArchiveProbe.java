@@ -70,10 +70,14 @@ public final class ArchiveProbe {
     return (_, into, at, length) -> Arrays.fill(into, at, at + length, (byte) filler);
   }
 
-  /** An archive may take a probe and still refuse a file, as a proxy with a size limit does. */
+  /**
+   * An archive may take a probe and still refuse a file, as a proxy with a size limit does. And a
+   * node uploads nothing until it has settled its claim, for which it must also list the archive.
+   */
   private boolean isDown() {
     return host.nanoTime() - upUntil >= 0
         || archive.ownership() == Archive.Ownership.FOREIGN
+        || (archive.ownership() == Archive.Ownership.UNKNOWN && !archive.obstacle().isEmpty())
         || archive.hasFailedUpload(PERIOD.multipliedBy(2));
   }
 

@@ -45,6 +45,17 @@ class ArchiveProbeTest {
     assertThat(down()).isOne();
   }
 
+  @Test
+  void anArchiveThatTakesProbesIsDownWhileAnUnsettledClaimKeepsFilesFromIt() {
+    ArchiveProbe.start(host, archive);
+    archive.setOwnership(Archive.Ownership.UNKNOWN);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(down()).isZero();
+
+    archive.learnObstacleFrom(() -> "it cannot be listed");
+    assertThat(down()).isOne();
+  }
+
   private void upload() {
     host.newLoop("uploader")
         .offload(

@@ -198,14 +198,14 @@ A model that wrote none of these changes judged each changed or removed line by 
 ## Release 0.9.3
 
 These verdicts are from two second readers, models that wrote none of the changes. The first read from f2695522 up to ef9ddda3, and ran only the script for nginx.
-The other read [the later changes](#later-changes), ran nothing, and brought the first two rows up to date.
+The other read [the later changes](#later-changes), ran nothing, and brought the first two rows up to date. A further model read [the last changes](#the-last-changes).
 
 | test | change | verdict |
 | --- | --- | --- |
 | `InputFilesTest`, the cut gzip file | for a while required only the whole members before the cut, which was weaker and not justified. It requires every whole line again | as strict, since the case of 0.9.2 is back unchanged. A new case covers [bytes after a cut](bugs/torn-gzip-piece-saves-a-garbled-event.md) |
 | `ShortTextsTest` | for a while required that an upgraded cluster erases the short text, and lacked two checks. [That fix was taken back](#the-erased-form-of-old-short-texts) | as strict, since the case of 0.9.2 is back unchanged: the status must tell of a text that has to stay, and other users' texts must go meanwhile |
-| `batcher.test.js`, a loss is in an actor's tokens | calls `noteLossHeard` for user 2 before user 1's refused read, and no longer after it | **weaker.** In the old order, user 1 now gets a second 409, although the guide says that their home feed needs no further call. That is justified, since the client cannot tell that order from [one that hid a loss](bugs/friends-409-hides-a-batchers-loss.md). A new case requires that 409 |
-| control's `Bench.checkNeededCopiesAreKept` | a failed shard may lack its disputed list copy until that is a holder again | **weaker,** and justified, since [that copy must stop answering](bugs/wrong-list-copy-serves-on.md). The excuse is wider than the fix: it has no time limit, and holds if a row copy agrees or for a second replay. Only `ServingListCopyTest` checks those three |
+| `batcher.test.js`, a loss is in an actor's tokens | calls `noteLossHeard` for user 2 before user 1's refused read, and no longer after it | **weaker.** In the old order, user 1 now gets a second 409, although the guide says that their home feed needs no further call. That is justified, since the client cannot tell that order from [one that hid a loss](bugs/friends-409-hides-a-batchers-loss.md). A new case required that 409. Since tokens name their actor, [other cases](#the-last-changes) tell the two orders apart, and forbid it |
+| control's `Bench.checkNeededCopiesAreKept` | a failed shard may lack its disputed list copy until that is a holder again | **weaker,** and justified, since [that copy must stop answering](bugs/wrong-list-copy-serves-on.md). The excuse is wider than the fix: it has no time limit, and holds if a row copy agrees or for a second replay. Only `ServingListCopyTest` checks those three, and it [no longer requires](#the-last-changes) that such an outage ends by itself |
 | `shipped_nginx_counts_new_events_as_duplicates` | a real cluster with two log nodes down replaces the stand-in gateways | as strict, and justified, since the fix is partly in the gateway. The receipts must still add up to the new events. It passes now, and fails on 0.9.2 with 26 saved of 50. The old script would still fail, and so would a gateway of 0.9.2 behind the new file |
 | `clients_count_new_events_as_duplicates` | starts over on two cores and then on one, if no write got 429 half way | as strict, and justified. It repeats only a run that missed its trigger. A wrong count fails at once, and three misses are no pass |
 | `SidesStory`, `Disks` | old disks come only from copies that hold that side, so some seeds with a join draw another copy | as strict, and justified. A copy from before the join put nothing back, and the story then took stale disks for the newest |
@@ -225,7 +225,7 @@ These are the changes from ef9ddda3 up to 9c33ae46, and those that come with the
 | test | change | verdict |
 | --- | --- | --- |
 | `Purges.await`, `SidesStory` and `Cluster`, with the new `LostClaims` | the simulated operator deletes a side's claims if a purge asks for it, after a lone side's old disks have renewed them. Such a purge had to end by itself | **weaker.** [Seed -1000000008051](runs/overlapping-procedures.md#a-purge-that-rightly-waited) passes by this step, and the product is unchanged. It is justified, with [some reservations](#the-deletion-of-claims) |
-| `LostDisksTest`, replicas that are known to be short | is no longer expected to fail, but control now stops and serves again first, with and without a restart of the replicas | **weaker in its steps,** and stricter in its checks. The old form would still fail. The stop is justified, since the failing seed had one, and a replica that merely lags is short too. But no test now shows what remains, such as a replica that missed the stop. It checks only `saved`, though the fix also covers own writes and lookups |
+| `LostDisksTest`, replicas that are known to be short | is no longer expected to fail, but control now stops and serves again first, with and without a restart of the replicas | **weaker in its steps,** and stricter in its checks. The old form would still fail. The stop is justified, since the failing seed had one, and a replica that merely lags is short too. No test then showed what remains. A replica that missed the stop has since got a case that is expected to fail. It checks only `saved`, though the fix also covers own writes and lookups |
 | `ErasedTextTest`, a text that was saved without room | is deleted, with the erased form that it tested | **weaker than at ef9ddda3,** and the same as in 0.9.2. It is justified. The bug is a known issue again, and `purge_leaves_short_texts_of_an_earlier_release` is back among the open scripts |
 | `gzip_with_a_lost_block_saves_garbled_events` | was adopted and then dropped | no check is lost. By [the bug's record](bugs/gzip-with-a-lost-block-passes-for-cut.md), its search finds no harmful file, so it ends before any import. That search uses only zlib, so no fix can affect it. `GzipEndingTest` checks the rule on random bytes, and not through a real import |
 | `SecondMoveTest` | its case of a source with only old copies is no longer expected to fail, and must also reach `failed`. This came before ef9ddda3 | stricter, with the same steps and 20 s. The cases of 0.9.2 are unchanged |
@@ -262,3 +262,38 @@ A standstill of 3 s still gives 503, and answers carry `Feedshift-Behind` throug
 
 If gain means the age of what is shown, the fix is outside the rule. In one case of `CatchUpTest`, that age grows from 60 to 120 s while the side serves.
 So the fix eased the criterion, and made nothing faster. `docs/guarantees.md` and the README state both measures, but the contract does not.
+
+### The last changes
+
+These are the changes from c16f491e up to 46a34783, and the recorded messages. Their reader, a model, wrote none of them and ran no test.
+It also compared each adopted script with the one that first showed the bug.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `cut_gzip_that_ends_like_text_saves_nothing` | passes over cuts that end in words, or in 12 or more printable bytes. The original took the last run of 8 or more | **weaker, and not justified as a test of the promise that it quotes.** Its filter copies the product's rule, so it avoids the cuts that still fail. The original's promise is still broken for about one cut in 10,000. `docs/importing.md` now says so, but a weaker promise is no fix. No test is expected to fail for it, and the README does not list it |
+| `GzipEndingTest`, a mere cut | is new, and allows 74 refusals in 500,000 cuts | it guards the gain from 192 to 58. Its bound is fitted to that result, since the promise asks for none |
+| `cut_gzip_pieces_from_a_pipe_lose_their_whole_lines` | has 2,000 events in its first piece, where the original had 1,500. It drops the remark that some sizes hide the bug | as strict in its check, but **the new workload has no recorded reason.** Only the original is recorded as failing without the fix. A new case of `InputFilesTest` covers the cause |
+| `StuckPurgeTest`, a side that does not show the deletes | cuts the mirror, where it first paused that side's stores after an earlier purge | as strict in its checks, but **the change of fault has no recorded reason.** A cut mirror does hold the deletes back. No case now shows what a purge says while the other side's stores are paused |
+| `ServingListCopyTest`, wrong row copies | required that the list copy serves again by itself. It now requires `blocked`, and an operator's `start` or `rollback` | **weaker** in availability. It is justified, since control cannot tell this from [a list node that always builds wrongly](bugs/wrong-list-copy-serves-on.md#a-list-node-that-builds-wrongly-every-time), and that cost is recorded. The outage must end within 3 s of `start`, and 50 ms of `rollback` |
+| `ServingListCopyTest`, the wait for a replay, and the control of `start_after_a_mismatch_lets_wrong_rows_take_over` | wait until the copy is rebuilt or the shard is `blocked`, and no longer for a right answer | **slightly weaker,** and justified by the same bar. Wrong rows still must not take over, and the script's main run is unchanged |
+| `ServingListCopyTest`, all other cases | a node that always builds wrongly must now lose its reads, also under a new leader. A copy counts as serving only if it is not barred | stricter |
+| `shipped_proxies_serve_what_a_gateway_serves` | gains a paused export from a stand-in, in place of the script that found [the bug](bugs/shipped-nginx-breaks-a-large-slow-export.md) | stricter than before, but **weaker than that script,** which was never run on the fix. Its seven minutes justify leaving it out, but not skipping that one run. The reader pauses for seconds, so nothing checks nginx's longer wait for it |
+| `archive_down_blind_to_failed_uploads` | its bucket now lists its objects, and an upload must have been refused | stricter, and justified. The old form failed on a real fault, and [the product was fixed](bugs/unlistable-archive-raises-no-alarm.md). A new script keeps a bucket that cannot be listed. It accepts an alarm, though 0.9.2 archived there |
+| `BatcherTokensTest`, `batcher.test.js` | compare a token's text without its mark. Two expected failures in each must now pass | stricter. The Java cases also check that the mark names the actor |
+| `batcher.test.js`, a renewed token | gives each user their own marked token, where all used one bare text | as strict, and justified, since an app now gets such tokens. The note follows the other user's read, which is the harder order, and a borrowed token is added |
+| `one_users_note_gives_another_a_second_409` | compares only the tokens' first parts, and leaves `faults/open.txt` | stricter. That comparison is only printed, and the verdict is unchanged |
+| `chain_from_before_the_upgrade_never_gets_a_salt` | builds 0.9.2 by itself, and enters `faults/open.txt` | as strict as the original. The README's table of open scripts lacked it at 46a34783 |
+| the other five adopted scripts | are unchanged, are wrapped anew, or take their links from `proof_lib` | as strict. The moved links are the same code |
+| `messages/version-2.txt` | is recorded anew, for the first time since 0.6.0 | stricter. Each of the 234 old lines is kept or begins a new line, so 45 records and enums only grew at their end. Another 117 lines are new. The file had not guarded those additions in the releases between |
+| `ClaimKeeperTest`, `BatcherOutageTest`, `SessionsTest`, `LostWritesTest`, the clients' scripted gateways, `lost_lib` and all other changed tests | gain cases, share a helper, or follow the marks and the probe for the history | as strict. The old cases keep their steps, limits, seeds and assertions |
+
+The new cases that are expected to fail each state the right outcome, and skip while it is missing. So none of them can fail on the bug that it shows. Some check less than their names say.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `BatcherTokensTest` and `batcher.test.js`, `ChosenMarksTest`, `RefreshTest`, `LostDisksTest`, `CutPlannerTest`, `FlowControlTest` | gain one such case each | each checks its promise. The last two do so in a model, with the bounds of the cases beside them |
+| `SecondMoveTest`, `MismatchTest`, `ServingListCopyTest`, `RefillMarkTest` | gain five such cases | each checks control's decision, and makes no read and no refill. `oneShardCutsOverAlone` skips on any refusal. The case of a tie damages whole copies, so it does not show that only the view is wrong |
+| `AbandonedSideTest`, `ReplacedMachineTest` | require that a write does not get 200 | each checks its promise, but would also pass on an unrelated error. By their own comments, a right side in a partition looks the same, so neither can pass while it must take writes |
+| `LostClaimsTest`, the newest disks | requires that the status does not name the claims after 8 s | **it does not check its promise.** Its name says that the disks erase, but it neither waits for the purge nor searches for the text. Another wording of the status would make it pass |
+
+At 46a34783 the README still said of most of these bugs that they have no test. It also listed two that are fixed: the list node that always builds wrongly, and the rollback that forgets a new view's mismatch.

@@ -283,7 +283,7 @@ It also compared each adopted script with the one that first showed the bug.
 | `batcher.test.js`, a renewed token | gives each user their own marked token, where all used one bare text | as strict, and justified, since an app now gets such tokens. The note follows the other user's read, which is the harder order, and a borrowed token is added |
 | `one_users_note_gives_another_a_second_409` | compares only the tokens' first parts, and leaves `faults/open.txt` | stricter. That comparison is only printed, and the verdict is unchanged |
 | `chain_from_before_the_upgrade_never_gets_a_salt` | builds 0.9.2 by itself, and enters `faults/open.txt` | as strict as the original. The README's table of open scripts lacked it at 46a34783 |
-| the other five adopted scripts | are unchanged, are wrapped anew, or take their links from `proof_lib` | as strict. The moved links are the same code |
+| the other six adopted scripts | are unchanged, are wrapped anew, or take their links from `proof_lib` | as strict. The moved links are the same code |
 | `messages/version-2.txt` | is recorded anew, for the first time since 0.6.0 | stricter. Each of the 234 old lines is kept or begins a new line, so 45 records and enums only grew at their end. Another 117 lines are new. The file had not guarded those additions in the releases between |
 | `ClaimKeeperTest`, `BatcherOutageTest`, `SessionsTest`, `LostWritesTest`, the clients' scripted gateways, `lost_lib` and all other changed tests | gain cases, share a helper, or follow the marks and the probe for the history | as strict. The old cases keep their steps, limits, seeds and assertions |
 

@@ -1,6 +1,7 @@
 package feedshift.log.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
@@ -103,7 +104,21 @@ class HiddenArchiveTest {
     assertThat(overwrites()).isTrue();
   }
 
+  /** An open bug: a bucket keeps its identity, so it passes for a new one. */
+  @Test
+  void aBucketThatHidesAnEarlierReleasesObjectsGivesNoClaim() {
+    startOverAnEarlierReleaseUnder(Cover.MISSING);
+    uncover();
+    seconds(20);
+    assumeFalse(overwrites(), "expected to fail: the node has claimed the bucket");
+  }
+
   private void claimTheEmptyFolderOverAnEarlierRelease() {
+    startOverAnEarlierReleaseUnder(Cover.UNMOUNTED);
+    assertThat(overwrites()).isTrue();
+  }
+
+  private void startOverAnEarlierReleaseUnder(Cover cover) {
     seconds(1);
     world.boot(
         0,
@@ -113,9 +128,8 @@ class HiddenArchiveTest {
           archive.threads().execute(() -> archive.put("probe", Source.of(probe), probe.length));
         });
     seconds(1);
-    hide(Cover.UNMOUNTED);
+    hide(cover);
     restartOn(world.disk(0).snapshot());
-    assertThat(overwrites()).isTrue();
   }
 
   /** The node's next probe falls within this time, so the archive no longer looks hidden. */

@@ -50,17 +50,17 @@ class LostClaimsTest {
   /** An open bug: to the archive, the newest disks look like a copy of the old ones. */
   @Test
   void itsNewestDisksEraseWithNoStepOfTheOperator() {
+    run.postIntoTheArchive();
     run.abandonTheWest();
     cluster.absences.leaves(WEST);
     Disks old = Disks.of(cluster);
-    run.post(EAST);
     run.delete(EAST);
     visit(old);
     cluster.askControl(EAST, DcApi.VOUCH);
     run.app().answer(EAST, Purges.START);
-    run.seconds(8);
-    String status = run.admin(EAST, "purge").text();
-    assumeTrue(!status.contains("claims-of-east"), "expected to fail: " + status);
+    run.seconds(20);
+    var holders = Purges.search(cluster, EAST);
+    assumeTrue(holders.isEmpty(), "expected to fail: the text is still in " + holders);
   }
 
   private void visit(Disks old) {

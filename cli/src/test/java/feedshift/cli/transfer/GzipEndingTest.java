@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.Arrays;
@@ -50,6 +51,17 @@ class GzipEndingTest {
 
   @Test
   void aMereCutIsSeldomTakenForMore() throws IOException {
+    assertThat(refusedMereCuts()).isLessThan(75);
+  }
+
+  /** An open bug: compressed bytes can look like text by chance. */
+  @Test
+  void aMereCutIsNeverTakenForMore() throws IOException {
+    int refused = refusedMereCuts();
+    assumeTrue(refused == 0, "expected to fail: " + refused + " cuts are refused");
+  }
+
+  private static int refusedMereCuts() throws IOException {
     Random random = new Random(1);
     int refused = 0;
     try (GzipEnding ending = new GzipEnding()) {
@@ -58,7 +70,7 @@ class GzipEndingTest {
         refused += ending.isOnlyCut(0, 400_000) ? 0 : 1;
       }
     }
-    assertThat(refused).isLessThan(75);
+    return refused;
   }
 
   private static byte[] afterACut(byte[] rest) {

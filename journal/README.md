@@ -154,7 +154,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [runs/box-runs-of-0.7.0](runs/box-runs-of-0.7.0.md) | three runs of 0.7.0 on one machine, beside 0.6.1 |
 | [runs/first-trial-of-the-hot-set](runs/first-trial-of-the-hot-set.md) | the first run of 0.7.0's design at full scale |
 | [runs-of-0.6.1](runs-of-0.6.1.md) | every run of 0.6.1 on one machine, beside 0.6.0 |
-| [promises-of-0.6.1](promises-of-0.6.1.md) | each promise, how it was checked, and the result |
+| [promises-of-0.6.1](promises-of-0.6.1.md), [promises-of-0.9.3](promises-of-0.9.3.md) | each promise, how it was checked, and the result |
 | [runs-of-0.6.0](runs-of-0.6.0.md) | every run of 0.6.0 on one machine, beside earlier releases |
 | [runs-of-0.4.0](runs-of-0.4.0.md) | every run of 0.4.0, and the checks of its promises |
 | [runs-of-0.3.0](runs-of-0.3.0.md) | every run of 0.3.0 on one machine, and the check of its promises |

@@ -9,7 +9,7 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 | --- | --- |
 | [Old short texts](bugs/purge-leaves-a-short-text.md) | A form whose hash the log finds by guessing was built. It stopped exports, and was taken back |
 | [Control's old disks reorder events abroad](bugs/controls-old-disks-reorder-events-abroad.md) | Three tries. One mends a part, and neither script passes |
-| [A second 409 after another user's note](bugs/one-users-note-gives-another-a-second-409.md) | **This is new in 0.9.3.** The fix for a hidden loss causes it, and stays, since that bug was worse. The one try hid the loss again |
+| [The order after `abandon`](bugs/abandon-shows-events-past-a-gap.md) | An `abandon` in two steps was built (47914f2d). It hid saved posts in the usual loss. The order and "show all that is held" cannot both hold once an event is gone |
 | [A refill stalls the survivor](bugs/refill-stalls-the-survivor.md) | Its events now come in steps. No write is refused any more, but two reads timed out in the script |
 
 ## Fixed in part
@@ -19,19 +19,23 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 | [A copy of a cluster acts on its original](bugs/copy-of-a-cluster-acts-on-the-original.md) | Copies of a stopped original can look exactly like its restart. [A refilled side](bugs/side-refilled-after-the-upgrade-counts-as-a-copy.md) with an archive of its own can need its claims deleted |
 | [A stale refill](bugs/stale-refill-passes-for-a-new-one.md) | An order that its source never heard of, and one stale order in 32,768 |
 | [Old log disks answer readers](bugs/old-log-disks-answer-while-the-newest-come-back.md) | Replicas that did not see the stop, or run an earlier release |
-| [A new view's mismatch](bugs/new-views-mismatch-frees-the-serving-list-copy.md) | A rollback forgets it |
 | Destroyed last records | A gap that ends at a new term, or at an older file's end |
-| [A wrong list copy serves on](bugs/wrong-list-copy-serves-on.md) | A node that always builds wrongly, and the time until a witness returns |
+| [A wrong list copy serves on](bugs/wrong-list-copy-serves-on.md) | A rollback, which chooses that copy, and the time until a witness returns |
 | [Old totals](bugs/old-totals-fail-every-reshard.md), [and their excuse](bugs/resumed-backfill-cuts-over-with-wrong-totals.md) | They stay until a verification, and old copies that serve cannot outvote a current one |
 | [Erasure's deadlines](bugs/erasure-misses-its-deadlines.md) | A damaged unused file needs an operator |
 | [Chosen marks](bugs/chosen-id-hides-a-post-from-a-refresh.md), [fast clocks](bugs/fast-clocks-make-a-refresh-skip-posts.md) | Marks during an upgrade, and nearly all clocks being wrong |
-| [A friend's 409 hides a loss](bugs/friends-409-hides-a-batchers-loss.md) | A read of another actor's home feed with no viewer |
+| [A note from another process](bugs/note-from-another-process-hides-a-deeper-loss.md) | A note that itself comes after a second restore. Only a change of the API could mend that |
+| [Bytes after a gzip cut](bugs/plain-export-after-a-gzip-cut-saves-a-garbled-event.md) | A few stray bytes go unnoticed, and one mere cut in 10,000 is refused |
+| [A hidden archive](bugs/hidden-archive-passes-for-deleted-claims.md) | A node that never held a claim |
+| [A purge's wait without a reason](bugs/purge-wait-hangs-without-a-reason.md) | A call that hangs on one file |
+| [Deleted claims and old disks](bugs/disks-from-before-the-upgrade-ignore-deleted-claims.md) | A deletion before the nodes' first start |
 | [Costly live posts](bugs/costly-live-posts-fail-reads.md) | Mirrored posts are still weighed by number |
 | [Loosened bounds](bugs/loosened-bounds-hid-slow-calls.md) | Costly follows, and a move's acknowledgements, miss the restored ones |
 
 ## Weighed, and not built
 
-- [The order after `abandon`](bugs/abandon-shows-events-past-a-gap.md). Two demands conflict, and an `abandon` in two steps is left to try.
+- [A chain from before the upgrade](bugs/chain-from-before-the-upgrade-keeps-the-public-hash.md) keeps the public hash. The marks of missing entries cannot be hashed anew.
+- [A refill's mark that a leader of 0.9.2 leaves](bugs/stale-refill-passes-for-a-new-one.md). The design would let stale refills run again.
 - [An export repeats an implied delete](bugs/erased-post-outlives-its-delete.md), and [a needless 409](bugs/quiet-side-put-back-gives-a-needless-409.md). Each design was worse than the bug.
 - [A silent archive holds a batcher](bugs/silent-archive-holds-a-batchers-fresh-events.md). Both designs would fail writes that succeed today.
 - Views beside old nodes abroad (W30), and an added copy that makes its node unready. Each needs a new record in control.
@@ -44,14 +48,16 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 
 ## Not reached
 
-- [The public hashes of `likes`](bugs/chosen-ids-make-work-quadratic.md#what-is-left), a deeper loss after another process's 409, [a starved node](bugs/starved-node-gets-the-most-cuts.md), and a second move's cutover by shard (W18).
+- [The public hashes of `likes`](bugs/chosen-ids-make-work-quadratic.md#what-is-left), [a starved node](bugs/starved-node-gets-the-most-cuts.md), and a second move's cutover by shard (W18).
 - [A move's rare stalls](bugs/deleted-files-stall-acknowledgements.md), and [a cluster's first reads](bugs/first-reads-of-a-cluster-are-slow.md), which keep `chaos` out of CI.
 - The two limits of upgrades from old releases (K13 and K60), and those that need speed work.
 - A feed behind millions of deleted entries (K59), which a test did not reproduce. [What was seen only once](seen-once.md) stays unexplained.
-- Leads, from reading:
-  - `ControlClocks` never drops the clock of a dead replica, so two slow ones abroad could make refreshes repeat.
-  - A leader of 0.9.2 does not clear a refill's mark, so a later one could call off a sound refill. `refill --from-stopped` on early copies may stand still.
-  - If a list node dies before it has freed a doubted copy, `start` cannot end the outage. With the archive down, that copy's replay may not end.
-  - A copy whose archive briefly hides its objects could take the claims for deleted.
-  - `RefillSteps` waits up to 5 s for a frozen replica.
+- Leads, from reading or from one run:
   - After a restore with the other side silent, lost deletes are saved so slowly that an export may give up.
+  - `RefillSteps` waits up to 5 s for a frozen replica. No read fails meanwhile.
+  - A replaced data center that still runs may keep retaking the archive's claims, since its nodes witness each other.
+  - A row node that restarted with the archive down once stayed unready for 90 s.
+  - One wrong list copy of a content shard frees its sound sibling too.
+  - In an upgrade from 0.9.0, a stale `DigestForm` may give a false mismatch at a change of leader.
+  - `CutNotes.add` may never advance once its next cut is archived.
+  - The proxies' timeouts for clients may break an export whose reader pauses for over 90 s.

@@ -296,4 +296,9 @@ The new cases that are expected to fail each state the right outcome, and skip w
 | `AbandonedSideTest`, `ReplacedMachineTest` | require that a write does not get 200 | each checks its promise, but would also pass on an unrelated error. By their own comments, a right side in a partition looks the same, so neither can pass while it must take writes |
 | `LostClaimsTest`, the newest disks | requires that the status does not name the claims after 8 s | **it does not check its promise.** Its name says that the disks erase, but it neither waits for the purge nor searches for the text. Another wording of the status would make it pass |
 
-At 46a34783 the README still said of most of these bugs that they have no test. It also listed two that are fixed: the list node that always builds wrongly, and the rollback that forgets a new view's mismatch.
+What followed from these verdicts:
+
+- The README's known issues were brought up to date.
+- `GzipEndingTest` has a case that allows no refusal, and is expected to fail.
+- The case of `LostClaimsTest` now searches all files for the text after 20 s. Without the old disks, the same steps erased it in that time.
+- The first form of `StuckPurgeTest`'s case was run again. With the west's stores paused, the east's purge is simply `done`, so that fault never caused the wait.

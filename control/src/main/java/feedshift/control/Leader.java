@@ -192,6 +192,10 @@ final class Leader {
             .toList());
   }
 
+  void giveUpMissing() {
+    controller.planner().giveUpMissing();
+  }
+
   long mirrorStillMillis() {
     return controller.planner().mirrorStillMillis();
   }

@@ -83,6 +83,7 @@ final class Warden {
    */
   private boolean isChecked;
 
+  boolean givesUpMissing;
   private boolean isConfirmed;
   private boolean isTurnedAway;
   private boolean isCalledOff;
@@ -218,6 +219,7 @@ final class Warden {
         && mayMakeCuts()
         && DcState.isAbandoned(own.peer())
         && PeerCount.of(own.version()) == PeerCount.of(seenVersion)) {
+      givesUpMissing = true;
       abandon(own, own.peer());
     }
   }

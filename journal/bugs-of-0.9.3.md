@@ -26,7 +26,7 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 | [Chosen marks](bugs/chosen-id-hides-a-post-from-a-refresh.md), [fast clocks](bugs/fast-clocks-make-a-refresh-skip-posts.md) | Marks during an upgrade, and nearly all clocks being wrong |
 | [A note from another process](bugs/note-from-another-process-hides-a-deeper-loss.md) | A note that itself comes after a second restore. Only a change of the API could mend that |
 | [Bytes after a gzip cut](bugs/plain-export-after-a-gzip-cut-saves-a-garbled-event.md) | A few stray bytes go unnoticed, and one mere cut in 10,000 is refused |
-| [A hidden archive](bugs/hidden-archive-passes-for-deleted-claims.md) | A node that never held a claim |
+| [A hidden archive](bugs/hidden-archive-passes-for-deleted-claims.md) | A bucket that hides its objects from a node that never held a claim. [A claim on a mount point](bugs/claim-on-a-mount-point-carries-over.md) still carries over if 0.9.2 made it |
 | [A purge's wait without a reason](bugs/purge-wait-hangs-without-a-reason.md) | A call that hangs on one file |
 | [Deleted claims and old disks](bugs/disks-from-before-the-upgrade-ignore-deleted-claims.md) | A deletion before the nodes' first start |
 | [Costly live posts](bugs/costly-live-posts-fail-reads.md) | Mirrored posts are still weighed by number |
@@ -54,6 +54,8 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
 - A feed behind millions of deleted entries (K59), which a test did not reproduce. [What was seen only once](seen-once.md) stays unexplained.
 - Leads, from reading or from one run:
   - After a restore with the other side silent, lost deletes are saved so slowly that an export may give up.
+  - After interrupted runs of `refill --from-stopped`, a rerun exits with 1, and its advice on `vouch` misleads. `vouch` and another `refill` recovered all events.
+  - `feedshift_archive_down` stays 0 while an empty mount point stands in for the archive.
   - `RefillSteps` waits up to 5 s for a frozen replica. No read fails meanwhile.
   - A replaced data center that still runs may keep retaking the archive's claims, since its nodes witness each other.
   - A row node that restarted with the archive down once stayed unready for 90 s.

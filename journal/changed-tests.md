@@ -300,5 +300,6 @@ What followed from these verdicts:
 
 - The README's known issues were brought up to date.
 - `GzipEndingTest` has a case that allows no refusal, and is expected to fail.
+- The original script of the slow export ran once on the fix, and passed.
 - The case of `LostClaimsTest` now searches all files for the text after 20 s. Without the old disks, the same steps erased it in that time.
 - The first form of `StuckPurgeTest`'s case was run again. With the west's stores paused, the east's purge is simply `done`, so that fault never caused the wait.

@@ -400,8 +400,9 @@ final class StoreKeeper {
   private ShardPlan shardPlan(int number, long otherCut) {
     Shard shard = ledger.shard(number);
     long ownCut = shard.check().wanted() ? shard.check().cut() : 0;
-    // A pause must not stop the repair of a copy that serves.
-    boolean paused = (shard.wish().paused() && !shard.isOnRowStore()) || shard.pausesNewcomers();
+    // A pause must not stop the repair of a copy that serves, nor a barred list copy's witnesses.
+    boolean rowsAreNeeded = shard.isOnRowStore() || shard.check().barsList();
+    boolean paused = (shard.wish().paused() && !rowsAreNeeded) || shard.pausesNewcomers();
     return new ShardPlan(
         fleet.nodes(number, shard.holders()),
         fleet.nodes(number, shard.barred()),

@@ -164,6 +164,16 @@ class ServingListCopyTest {
   }
 
   @Test
+  void aPauseDoesNotKeepTheMendedCopyFromItsWitnesses() {
+    failByItsNode();
+    bench.runUntil(() -> bench.shard(SHARD).blocked());
+    bench.command(Action.PAUSE);
+    ROW_NODES.forEach(bench::restart);
+    bench.restart(LIST);
+    bench.runUntil(this::servesRightly);
+  }
+
+  @Test
   void theRowCopiesTakeOverOnceThatNodeIsStopped() {
     failByItsNode();
     assertAnswersNoReads();

@@ -174,6 +174,16 @@ class ServingListCopyTest {
   }
 
   @Test
+  void wrongWitnessesThatReturnDoNotUndoARollback() {
+    rollBackWithoutRowNodes(true);
+    ROW_NODES.forEach(node -> bench.store(node).damage(SHARD));
+    bench.frozen.clear();
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
+    bench.runUntil(this::servesRightly);
+    assertServesOn();
+  }
+
+  @Test
   void theRowCopiesTakeOverOnceThatNodeIsStopped() {
     failByItsNode();
     assertAnswersNoReads();

@@ -16,6 +16,9 @@ Control went on with the verification, but its plan still told the row nodes to 
 
 The plan does not pause the row copies of a shard whose list copy is barred, as it does not pause those that serve.
 
+A later test found that such a paused shard, once its list node was stopped and `start` was given, verified its row copies without end. A takeover needs a last verification, which never counts in a pause.
+The shard now rests, is `blocked`, and names `resume`. `aPausedTakeOverRestsAndSaysWhy` failed without that, and its script is `paused_barred_shard_verifies_for_ever`.
+
 ## Cost
 
 While such a shard answers no reads, `pause` does not stop its row copies' work.

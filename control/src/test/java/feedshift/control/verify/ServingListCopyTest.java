@@ -174,6 +174,19 @@ class ServingListCopyTest {
   }
 
   @Test
+  void aPausedTakeOverRestsAndSaysWhy() {
+    failByItsNode();
+    assertAnswersNoReads();
+    bench.command(Action.PAUSE);
+    bench.frozen.add(LIST);
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shard(SHARD).detail().contains("after resume"), 60_000);
+    assertStays(() -> bench.shard(SHARD).blocked() && !bench.shard(SHARD).verifying());
+    bench.command(Action.RESUME);
+    bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.MOVED);
+  }
+
+  @Test
   void wrongWitnessesThatReturnDoNotUndoARollback() {
     rollBackWithoutRowNodes(true);
     ROW_NODES.forEach(node -> bench.store(node).damage(SHARD));

@@ -56,6 +56,8 @@ Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHAN
   - After a restore with the other side silent, lost deletes are saved so slowly that an export may give up.
   - After interrupted runs of `refill --from-stopped`, a rerun exits with 1, and its advice on `vouch` misleads. `vouch` and another `refill` recovered all events.
   - `feedshift_archive_down` stays 0 while an empty mount point stands in for the archive.
+  - After a rollback, `resume --wait` once exited with 0 just before the witnesses failed the shard.
+  - `start` during an outvoted list copy's replay may stretch the outage over a whole backfill.
   - `RefillSteps` waits up to 5 s for a frozen replica. No read fails meanwhile.
   - A replaced data center that still runs may keep retaking the archive's claims, since its nodes witness each other.
   - A row node that restarted with the archive down once stayed unready for 90 s.

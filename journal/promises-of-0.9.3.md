@@ -17,7 +17,8 @@ A load recorded what clients sent and got back, and a checker judged that record
 | 4 | 930414 | three refills under load, two with unmirrored events; moves, purges and a crowd; 130 s. The seed drew no `abandon` | pass |
 | 5 | 930415 | as run 1 | pass |
 
-REPEAT
+After the fixes, the first run was repeated unchanged on fresh seeds: 771203 and 458119 at a1aa5e62, and 902377 at 8e299293, which is the last change of code. All three passed.
+They cover the promises marked (R), as far as their faults reach them.
 
 | id | promise | how checked | result |
 | --- | --- | --- | --- |

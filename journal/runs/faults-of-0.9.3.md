@@ -2,7 +2,11 @@
 
 ## The scripts
 
-**All of `faults/` has still not run on one commit.** Each script below had four cores of its own.
+**Every script has run on a commit from c16f491e on, but not all on one commit.** The last change of code is 8e299293.
+
+### Before c16f491e
+
+Each of these had four cores of its own.
 
 On 0.9.2, 154 scripts from outside the day's share ran, first those whose names speak of the archive, restores, upgrades, erasure and refills. All passed but `clients_count_new_events_as_duplicates`, whose trigger a fast machine never reached. [Its set-up was mended](../changed-tests.md#release-093).
 
@@ -10,6 +14,30 @@ About 45 more ran on two commits between the releases. Two failed:
 
 - `upgraded_copy_erases_the_originals_posts` showed [a false alarm](../bugs/one-node-of-a-copy-overrules-the-refused-ones.md) that a later fix had brought. That is fixed.
 - `generated_java_client_cannot_steer` asked for a Maven plugin that was not at hand, and scripts have no network. It now names the one that the system tests fetch.
+
+### From c16f491e on
+
+The scripts outside CI's share for 9 January ran once each, on the newest build of the moment. That share is left to CI, which runs it on the release.
+
+Of the 411 scripts, 59 are in that share and 11 show open bugs. Each of the other 341 last passed on this commit:
+
+| c16f491e | 9ba59a97 | 46a34783 | 8a87da3f | a1aa5e62 | 8e299293 |
+| --- | --- | --- | --- | --- | --- |
+| 72 | 50 | 55 | 7 | 79 | 78 |
+
+Five did not pass at first:
+
+| script | what happened | what followed |
+| --- | --- | --- |
+| `archive_down_blind_to_failed_uploads` | failed, in three runs of three | The unreleased fixes had caused [a bug](../bugs/unlistable-archive-raises-no-alarm.md), which is fixed |
+| `refill_hangs_on_a_bad_sector_of_the_survivors_leader` | its set-up failed: after 60 s, the east lacked the events or its preferred leader did not lead | **The cause is unknown.** Four more set-ups worked within a second, and one whole run passed |
+| `short_cut_of_a_narrow_link_never_heals` | 2 of 106 reads were behind | It passed three runs of three, as did 0.9.2 |
+| `many_partitions_end_a_log_node_that_returns` | writes stalled | It passed once, in 240 s. Release 0.9.2 took 146 s |
+| `many_partitions_end_log_nodes` | was stopped after 717 s | It passed once, in 143 s |
+
+The last three ran in 13 minutes in which, by mistake, two clusters shared each of three sets of four cores. That is the likely cause, but the cores of only the last were seen to be shared.
+
+Of the 11 scripts of open bugs, nine failed as expected. `controls_old_disks_show_partitions_one_by_one` and `refill_stalls_the_survivor` passed, and stay open, since nothing has mended them.
 
 ## Independent tests
 
@@ -27,9 +55,12 @@ Seven tests, each by a model that wrote none of the code, read the changes and r
 
 The test of the core marked 83 of 317 listed promises as checked.
 
-Of the 19, three are open: two ways in which [control's old disks reorder events](../bugs/controls-old-disks-reorder-events-abroad.md), and [a second 409](../bugs/one-users-note-gives-another-a-second-409.md). Two ended when their cause was [taken back](../bugs/purge-leaves-a-short-text.md).
+Of the 19, two are open: the ways in which [control's old disks reorder events](../bugs/controls-old-disks-reorder-events-abroad.md). Two ended when their cause was [taken back](../bugs/purge-leaves-a-short-text.md).
 
-No independent test ran these fixes: the replaced data center, the repair of records, erasure's pace, the refresh's clocks, `abandon`'s wait, the order of a refill's steps, the second cutover, live posts, gzip input, the alerts, deleted files, and those for the last four tests' own finds.
+Six more tests followed from c16f491e on, and found 13 bugs. [The first three](../promises-of-0.9.3.md) found nine. Those of the later fixes found [a claim that carries over](../bugs/claim-on-a-mount-point-carries-over.md), and three faults that the bar on a list copy had brought.
+Of the 13, [one](../bugs/chain-from-before-the-upgrade-keeps-the-public-hash.md) is open, and three are fixed only in part: that claim, cut gzip files, and the deletion of claims.
+
+No independent test ran these fixes: the replaced data center, the repair of records, erasure's pace, the refresh's clocks, live posts, the alerts, deleted files, the Java client's marked tokens, the last changes to gzip input and nginx, and the rest of a paused takeover.
 
 ## The benchmark under all faults
 

@@ -13,7 +13,7 @@ A model that wrote none of them read every change to an existing test or fault s
 | `rows_take_over_without_a_witness` | it gave the wrong takeover 15 s in place of 45, and read 4 pages in place of 10 | 45 s and 10 pages. It passes |
 | `rebuilt_list_copy_serves_uncompared` | 4 pages in place of 10 | 10. It passes |
 | `RelaysTest` | only the throttled case required each chunk exactly once | both do, but for the first chunk, which every node asks for before it knows of a relay |
-| `ArchitectureTest` | it exempts `Rehearsal`, which needs real sockets | no class that runs in the simulation may use it |
+| `ArchitectureTest` | it exempts `GatewayWarmup`, which needs real sockets | no class that runs in the simulation may use it |
 | seed 770191 | its script was rewritten for real processes, and nothing ran the seed | it is in `failed-once.csv`, and passes. The new script fails on 0.5.0, with the side still stopped |
 
 ## Still looser

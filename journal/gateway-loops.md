@@ -13,7 +13,7 @@ A profile of pages on the one loop gave 35% to writing JSON and about 30% to HTT
 | only sockets and HTTP on more loops | 2 | not built: the JSON stays on one loop |
 | **HTTP, parsing and JSON on a loop for every two cores, and a read's calls on one** | 2 | chosen |
 
-A write already crossed to the shared loop and back, and woke a thread each way. `Handover` wakes a loop only after a lull. The loop
+A write already crossed to the shared loop and back, and woke a thread each way. `RollbackCheck` wakes a loop only after a lull. The loop
 then comes back by a timer of 250 µs, which Netty rounds up to 1 ms if nothing else wakes it. Pages return at once, without it.
 
 A page keeps an admission slot until its JSON is written. Else an HTTP loop that fell behind would collect a page for each connection.

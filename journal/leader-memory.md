@@ -14,20 +14,20 @@ store node has reported, or has been silent for the 3 s that make it count as de
 
 | state | class | it guards | in 0.3.0, a new leader | now |
 | --- | --- | --- | --- | --- |
-| whether the last cutover is on probation | `Brake` | pages; the way back | sent nothing back, and finished at once | recorded in `Probation`, with the cutover itself |
-| retreats so far; whether the next takes all shards | `Brake` | an end to tries that harm pages | counted from 0, so the move never stopped | recorded |
+| whether the last cutover is on probation | `CutoverGuard` | pages; the way back | sent nothing back, and finished at once | recorded in `BakePeriod`, with the cutover itself |
+| retreats so far; whether the next takes all shards | `CutoverGuard` | an end to tries that harm pages | counted from 0, so the move never stopped | recorded |
 | more caution after a retreat | `Trial` | pages | went on at once | the trial's length follows from the recorded retreats |
-| the probation's minute; calm, slow and harmful periods | `Brake` | as above | | timers |
+| the probation's minute; calm, slow and harmful periods | `CutoverGuard` | as above | | timers |
 | copies that are proven, or avoided | `Trial` | pages | proved them again | the same |
 | the digest that passed | `Verifier` | a late copy is not read unverified | had none | has all copies compared again |
 | the move's speed | `TimeLeft` | | had none | measures it again |
 | the list store's latency, to compare with | `RowStoreWatch` | against needless retreats | | lost once the list store has no traffic. Stalls then count against the row store, which errs toward the way back |
 | whether the row copies are in an outage | `Controller` | against needless retreats | took copies that had not reported for gone, and excused the row store until they were live, which overloaded ones never are | heard again |
-| free disk and sizes of copies | `Fleet` | room for a backfill | passed a start that waited for disk, since no node had reported any lack | heard again |
-| which list copies do not fit | `Fleet` | a rollback goes whole or waits | could roll back the shards of whichever list node reported first | heard again |
-| applied cuts, digests, the plan that each node follows | `Fleet` | epochs change only onto live copies | heard them again. No report means not live | the same |
-| how long a node has been silent | `Fleet` | takeover from a dead list node | counted from its own start | the same: a timer |
-| the list store's size when the link was cut | `Fleet` | room for the other side's events | took the present size, so each new leader gave away half of the rest again | the list nodes keep it, and report it |
+| free disk and sizes of copies | `StoreNodeTracker` | room for a backfill | passed a start that waited for disk, since no node had reported any lack | heard again |
+| which list copies do not fit | `StoreNodeTracker` | a rollback goes whole or waits | could roll back the shards of whichever list node reported first | heard again |
+| applied cuts, digests, the plan that each node follows | `StoreNodeTracker` | epochs change only onto live copies | heard them again. No report means not live | the same |
+| how long a node has been silent | `StoreNodeTracker` | takeover from a dead list node | counted from its own start | the same: a timer |
+| the list store's size when the link was cut | `StoreNodeTracker` | room for the other side's events | took the present size, so each new leader gave away half of the rest again | the list nodes keep it, and report it |
 | the other side's lack of room | `flow` | as above | heard it again within 250 ms | the same |
 | when each cut was made | `CutTimes` | old reads end before a copy is freed | took the cuts for as young as they can be | the same: that only lengthens the wait |
 | a slow copy's patience; the wait for lag; the wait before a moved copy is freed | `Participants`, `Preflight`, `Relocation` | | | timers |
@@ -36,7 +36,7 @@ store node has reported, or has been silent for the 3 s that make it count as de
 | the visible cut | `VisiblePublisher` | reads never go backward | learned it from a majority before it answered | the same |
 | which shards the visible cut passes over | `VisibleTarget` | freshness | waited a second for each silent node | the same: a timer |
 | lag, learned costs, the pace and its baseline | `flow` | latency | began gently, and judged by fixed limits | the same |
-| whether the ledger has gone back in time | `Warden` | saved events | asked again before it made a cut | the same |
+| whether the ledger has gone back in time | `RecoveryCoordinator` | saved events | asked again before it made a cut | the same |
 | commands in flight | `Leader` | | refused them, and the gateway sent them again | the same |
 
 ## Where the probation goes

@@ -15,9 +15,9 @@ with the same shards. A shard's list copy and row copies are bits of one mask, 3
 | A. Two slots in each shard's record | the plain reading of "an epoch's parity names a slot" | With other shards there is no record that both stores share. Every mask in `Move`, `Verifier` and `Trial` would change, and so would the stored records |
 | B. A state machine of its own for whole stores | perhaps 250 lines, and no lockstep | It repeats the 22 transitions of `Move` and their guards, most of which were added for a bug |
 | C. The whole store as a single shard, with its teams as copies | lockstep for free | One dead node spoils a team, and a move needs two whole teams. Disk checks, trials and details are by node, and would need adapters |
-| **D. The source plays the list copy of every target shard** | the same `Move`, `Verifier`, `Trial`, `Brake`, `Preflight` and `Forecast` | The steps that shards take one by one must be made together |
+| **D. The source plays the list copy of every target shard** | the same `Move`, `Verifier`, `Trial`, `CutoverGuard`, `Preflight` and `Forecast` | The steps that shards take one by one must be made together |
 
-Only D was built. `SourceCopy` reports to the target's `Fleet` as a list node would, and is as far as the source's hindmost shard. The source's own shards stay `finished` under a second `StoreKeeper`,
+Only D was built. `SourceCopy` reports to the target's `StoreNodeTracker` as a list node would, and is as far as the source's hindmost shard. The source's own shards stay `finished` under a second `StoreKeeper`,
 so they are repaired, shipped and rebalanced by the code that did it before. Freeing the source empties their holders, and a rollback after `finish` is then an ordinary repair of lost copies.
 
 `Lockstep` takes back or completes the steps of a round:

@@ -10,7 +10,7 @@ One side restores a pair of rivals in a partition, and the other accepts a third
 
 ## Cause
 
-`Sightings.canBeRestored` allowed two rivals, on the reasoning that each data center accepts one. Restores and refills both break that.
+`IdentityMatches.canBeRestored` allowed two rivals, on the reasoning that each data center accepts one. Restores and refills both break that.
 
 ## Fix
 

@@ -10,7 +10,7 @@ A side that waited on old disks began to serve, with a deleted post, when the ot
 
 ## Cause
 
-`Warden` took any answer that changed nothing for a confirmation.
+`RecoveryCoordinator` took any answer that changed nothing for a confirmation.
 
 ## Fix
 

@@ -33,7 +33,7 @@ A gateway is ready about 2 s later on four shared cores, and 10 s at most. It an
 
 ## Test
 
-`RehearsalTest` fails if a gateway is ready before it has read. `SlowClientsTest` no longer reads its large page beforehand, and starts a gateway that warms itself.
+`GatewayWarmupTest` fails if a gateway is ready before it has read. `SlowClientsTest` no longer reads its large page beforehand, and starts a gateway that warms itself.
 `faults/first_reads_of_a_cluster_are_slow.py` passed, in all of its three runs.
 
 ## What was left in 0.6.0
@@ -48,7 +48,7 @@ It trailed by over 500 ms, so control no longer counted its copies as live, and 
 
 ### Fix
 
-At its first start on a folder, a log, list or row node takes 300 steps of made-up events through the derivation, and is ready only afterwards. `StepRehearsal` does so on stores of its own, with no disk or network.
+At its first start on a folder, a log, list or row node takes 300 steps of made-up events through the derivation, and is ready only afterwards. `StoreWarmup` does so on stores of its own, with no disk or network.
 A store node also reads pages from them and digests them. A later start skips this, since its replay runs the same code, and a restart under load has no time to spare.
 
 The machine's load average was 70 to 200, and single runs differed too much to compare. So the last tries gave the two data centers of one cluster different settings. These are the reads of the first 4 s, one run each:
@@ -69,7 +69,7 @@ Raft's appends, the mirror, a gateway's writes and control's part of a move are 
 
 ### Test
 
-`StepRehearsalTest` checks the rehearsal, and `AdminIT` that a node is ready only after it. `faults/first_reads_of_a_cluster_are_slow.py` now tries both seeds.
+`StoreWarmupTest` checks the rehearsal, and `AdminIT` that a node is ready only after it. `faults/first_reads_of_a_cluster_are_slow.py` now tries both seeds.
 It passes only at times, and was not run whole. These are all the runs of `chaos` with the finished rehearsal, on four cores. None had an idle machine.
 
 | seed | length | the machine's load average | reads over a second |

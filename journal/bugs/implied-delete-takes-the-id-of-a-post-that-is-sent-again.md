@@ -14,7 +14,7 @@ That delete has its post's identity, on the assumption that the post has taken i
 
 ## Fix
 
-An implied delete now conflicts with no other content of its identity, in either order (`Sightings`). Its hash follows from the identity, so this holds for those that 0.9.2 has saved too. It costs one small hash when an identity is known with other content. A log leader of 0.9.2 still answers 409.
+An implied delete now conflicts with no other content of its identity, in either order (`IdentityMatches`). Its hash follows from the identity, so this holds for those that 0.9.2 has saved too. It costs one small hash when an identity is known with other content. A log leader of 0.9.2 still answers 409.
 
 ## Test
 

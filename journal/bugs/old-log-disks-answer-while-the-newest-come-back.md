@@ -14,18 +14,18 @@ In the next 1.2 seconds, four reads showed too low a count, and three exports la
 ## Cause
 
 A gateway takes the higher of any two replicas' answers to `saved` for all that was acknowledged. A replica answers whenever control serves and names its lineage.
-The two old ones answered 108, where the newest disks had 255. Both knew by then that they were short, but only writes heed `Witnesses.objectionTo`.
+The two old ones answered 108, where the newest disks had 255. Both knew by then that they were short, but only writes heed `ExternalHighWatermarks.objectionTo`.
 
 ## Tries
 
-The seed passes if replicas refuse `saved`, in those seconds alone, unless `Witnesses.confirm` holds. That confirms the cause, but as a rule it is unsafe, for two reasons.
+The seed passes if replicas refuse `saved`, in those seconds alone, unless `ExternalHighWatermarks.confirm` holds. That confirms the cause, but as a rule it is unsafe, for two reasons.
 
 - A sound follower that lags by one entry is short too, as one was in the same run. Reads would then stall in plain use, or with one node down.
-- `Provenance.proveLoss` asks short replicas with the same call. Without their answers, a side that has lost events would never stop.
+- `ReplicaValidator.proveLoss` asks short replicas with the same call. Without their answers, a side that has lost events would never stop.
 
 ## Fix
 
-A replica that has the mark `in-stopped-group` refuses `saved`, `own_writes` and lookups of events unless `Witnesses.confirm` holds. The mark already outlasts a restart, and goes once the witnesses confirm the log. A side that never stopped has no mark, and behaves as before.
+A replica that has the mark `in-stopped-group` refuses `saved`, `own_writes` and lookups of events unless `ExternalHighWatermarks.confirm` holds. The mark already outlasts a restart, and goes once the witnesses confirm the log. A side that never stopped has no mark, and behaves as before.
 
 `proveLoss` sets a new last field of `saved`, and is answered as before. The caller's node could not tell it from a reader, since one node may run both a gateway and a log replica.
 

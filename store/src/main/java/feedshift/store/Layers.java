@@ -11,7 +11,7 @@ import feedshift.runtime.Bytes;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -73,7 +73,7 @@ final class Layers {
     }
   }
 
-  CopyReport reportOn(Copy copy, long expectedBytes) {
+  CopyReport reportOn(ShardReplica copy, long expectedBytes) {
     CopyReport report = main.reportOn(copy, expectedBytes);
     long served = hash(0, report.digest(), 0);
     boolean coversMore = false;
@@ -110,8 +110,8 @@ final class Layers {
    */
   boolean isHalfwayThroughACut() {
     for (ViewLayer view : views()) {
-      for (Copy own : view.layer.copies.all()) {
-        Copy copy = main.copies.get(own.shard);
+      for (ShardReplica own : view.layer.copies.all()) {
+        ShardReplica copy = main.copies.get(own.shard);
         if (copy != null
             && view.isPartOf(own.shard)
             && (isCloseBehind(own, copy) || isCloseBehind(copy, own))) {
@@ -122,7 +122,7 @@ final class Layers {
     return false;
   }
 
-  private static boolean isCloseBehind(Copy one, Copy other) {
+  private static boolean isCloseBehind(ShardReplica one, ShardReplica other) {
     return one.isLive && one.step != null && one.step.target.number() == other.appliedCut();
   }
 

@@ -16,7 +16,7 @@ import feedshift.host.RealHost;
 import feedshift.host.Release;
 import feedshift.host.Restart;
 import feedshift.host.archive.ObjectStores;
-import feedshift.store.apply.StepRehearsal;
+import feedshift.store.apply.StoreWarmup;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -152,7 +152,7 @@ public final class NodeCommand implements Callable<Integer> {
         node.roles().contains(Role.GATEWAY) ? GatewayRole.start(host, layout)::isReady : () -> true;
     // At any later start, the replay of what the node holds warms the same code up.
     BooleanSupplier isWarm =
-        isFirstStart && node.roles().stream().anyMatch(StepRehearsal.ROLES::contains)
+        isFirstStart && node.roles().stream().anyMatch(StoreWarmup.ROLES::contains)
             ? warmUp(host, node.roles(), log)
             : () -> true;
     BooleanSupplier isReady =
@@ -184,7 +184,7 @@ public final class NodeCommand implements Callable<Integer> {
             .name("rehearsal")
             .uncaughtExceptionHandler((_, e) -> log.warn("This node goes on without warming up", e))
             .start(() -> {
-              roles.forEach(role -> StepRehearsal.run(host, role));
+              roles.forEach(role -> StoreWarmup.run(host, role));
               log.info("The warm-up of this first start has ended");
             });
     return () -> !rehearsal.isAlive();

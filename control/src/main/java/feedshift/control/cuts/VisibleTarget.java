@@ -1,7 +1,7 @@
 package feedshift.control.cuts;
 
 import feedshift.control.fleet.CutTimes;
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.StoreLedger;
 
@@ -29,7 +29,7 @@ public final class VisibleTarget {
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
   private final StoreLedger ledger;
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
   private final CutTimes times;
   private final CutPlanner planner;
   private final boolean[] passedOver;
@@ -39,7 +39,8 @@ public final class VisibleTarget {
 
   private final long[] appliedAt;
 
-  public VisibleTarget(StoreLedger ledger, Fleet fleet, CutTimes times, CutPlanner planner) {
+  public VisibleTarget(
+      StoreLedger ledger, StoreNodeTracker fleet, CutTimes times, CutPlanner planner) {
     this.ledger = ledger;
     this.fleet = fleet;
     this.times = times;

@@ -1,16 +1,16 @@
 package feedshift.control.fleet;
 
-import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.ControlState;
 
 /** When this leader committed each recent cut, in milliseconds. It measures lag. */
 public final class CutTimes {
-  private final long[] committedAt = new long[Ledger.WINDOW];
+  private final long[] committedAt = new long[ControlState.WINDOW];
   private long newest;
 
   /** The cuts of earlier leaders are taken to have come at the usual interval, up to now. */
   public CutTimes(long newest, long now, long intervalMillis) {
     this.newest = newest;
-    for (int back = 0; back < Ledger.WINDOW; back++) {
+    for (int back = 0; back < ControlState.WINDOW; back++) {
       committedAt[slot(newest - back)] = now - back * intervalMillis;
     }
   }
@@ -38,10 +38,10 @@ public final class CutTimes {
   }
 
   private long oldest() {
-    return newest - Ledger.WINDOW + 1;
+    return newest - ControlState.WINDOW + 1;
   }
 
   private static int slot(long cut) {
-    return Math.floorMod(cut, Ledger.WINDOW);
+    return Math.floorMod(cut, ControlState.WINDOW);
   }
 }

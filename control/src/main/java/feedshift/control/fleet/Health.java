@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 public record Health(
     long visibleLagMillis, int unserved, int degraded, int differing, int relocating) {
-  public static Health of(StoreLedger ledger, Fleet fleet, long visibleLagMillis) {
+  public static Health of(StoreLedger ledger, StoreNodeTracker fleet, long visibleLagMillis) {
     return new Health(
         visibleLagMillis,
         count(ledger, fleet, (shard, live) -> (live & Shard.storeOf(shard.epoch())) == 0),
@@ -35,7 +35,8 @@ public record Health(
     return new Health(visibleLagMillis, unserved, degraded, differing + (int) more, relocating);
   }
 
-  private static int count(StoreLedger ledger, Fleet fleet, BiPredicate<Shard, Long> test) {
+  private static int count(
+      StoreLedger ledger, StoreNodeTracker fleet, BiPredicate<Shard, Long> test) {
     return (int)
         IntStream.range(0, ledger.shards().size())
             .filter(number ->

@@ -27,14 +27,14 @@ public final class Hurry {
 
   private record ListCopy(int shard, long bytes, long nodeRoom) {}
 
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
 
   /** The shards that were chosen to make room, until they have moved. */
   private final BitSet largest = new BitSet();
 
   private boolean hasChosen;
 
-  public Hurry(Fleet fleet) {
+  public Hurry(StoreNodeTracker fleet) {
     this.fleet = fleet;
   }
 

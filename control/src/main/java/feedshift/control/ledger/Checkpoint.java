@@ -22,7 +22,7 @@ public record Checkpoint(
     List<AuditEntry> audit,
     List<PeerApi.HomeCut> history,
     @Nullable Origin origin,
-    @Nullable Probation probation,
+    @Nullable BakePeriod probation,
     int limitPercent,
     List<StoredShard.Addendum> addenda,
     @Nullable Eras eras,

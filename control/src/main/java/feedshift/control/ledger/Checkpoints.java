@@ -32,7 +32,7 @@ public final class Checkpoints {
   }
 
   /** Starts a save in the background, if enough entries have come since the last. */
-  public void saveIfDue(Ledger ledger, long index) {
+  public void saveIfDue(ControlState ledger, long index) {
     if (writing
         || index - startedIndex < Math.min(RECORDS_PER_CHECKPOINT, host.heapBytes() / 1024)) {
       return;

@@ -5,14 +5,14 @@ import feedshift.core.config.Sharding;
 import java.util.Arrays;
 import java.util.List;
 
-/** The part of the {@link Ledger} that concerns the shards of one row store. */
+/** The part of the {@link ControlState} that concerns the shards of one row store. */
 public final class StoreLedger {
-  private final Ledger whole;
+  private final ControlState whole;
   private final int rowStore;
   private final Sharding sharding;
   private final Shard[] shards;
 
-  StoreLedger(Ledger whole, int rowStore, Sharding sharding, List<Shard> shards) {
+  StoreLedger(ControlState whole, int rowStore, Sharding sharding, List<Shard> shards) {
     this.whole = whole;
     this.rowStore = rowStore;
     this.sharding = sharding;

@@ -1,10 +1,10 @@
 package feedshift.control.ledger;
 
 import feedshift.control.ledger.Shard.Check;
+import feedshift.control.ledger.Shard.DesiredState;
 import feedshift.control.ledger.Shard.Goal;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
-import feedshift.control.ledger.Shard.Wish;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -27,7 +27,7 @@ public record StoredShard(
     String fault,
     int epoch,
     long epochCut,
-    Seats seats) {
+    ReplicaAssignment seats) {
 
   /** The goal, and as much of the guards as releases before 0.5.0 know. Ordinals are stored. */
   public enum StoredGoal {
@@ -55,7 +55,7 @@ public record StoredShard(
   }
 
   static StoredShard of(Shard shard) {
-    Wish wish = shard.wish();
+    DesiredState wish = shard.wish();
     Check check = shard.check();
     return new StoredShard(
         shard.version(),
@@ -74,7 +74,7 @@ public record StoredShard(
         shard.seats());
   }
 
-  private static StoredGoal goalOf(Wish wish) {
+  private static StoredGoal goalOf(DesiredState wish) {
     return switch (wish.goal()) {
       case LIST -> StoredGoal.LIST;
       case READY -> StoredGoal.READY;
@@ -112,7 +112,7 @@ public record StoredShard(
     return new Shard(
         version,
         phase,
-        new Wish(aim, more.stop(), more.acceptsLatency(), paused, throttled),
+        new DesiredState(aim, more.stop(), more.acceptsLatency(), paused, throttled),
         held,
         new Check(wanted, cut, verified, entries, fault, disputed, barsList),
         epoch,

@@ -1,6 +1,6 @@
 package feedshift.control.move;
 
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Check;
 import feedshift.control.ledger.Shard.Phase;
@@ -16,18 +16,18 @@ import java.util.stream.IntStream;
  * must make in one record.
  */
 public final class Lockstep {
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
   private final Shard[] before;
   private final Shard[] after;
 
-  private Lockstep(Fleet fleet, Shard[] before, Shard[] stepped) {
+  private Lockstep(StoreNodeTracker fleet, Shard[] before, Shard[] stepped) {
     this.fleet = fleet;
     this.before = before;
     after = stepped.clone();
   }
 
   /** The shards after one round's steps. */
-  public static Shard[] apply(Fleet fleet, Shard[] before, Shard[] stepped) {
+  public static Shard[] apply(StoreNodeTracker fleet, Shard[] before, Shard[] stepped) {
     Lockstep round = new Lockstep(fleet, before, stepped);
     round.disputeTogether();
     round.finishTogether();

@@ -1,9 +1,9 @@
 package feedshift.control.move;
 
+import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Decision;
-import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.ReplicaAssignment;
 import feedshift.control.ledger.RowStores;
-import feedshift.control.ledger.Seats;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.StoreLedger;
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 public final class Opening {
   private Opening() {}
 
-  public static boolean isDue(Layout layout, Dc dc, Ledger ledger) {
+  public static boolean isDue(Layout layout, Dc dc, ControlState ledger) {
     if (layout.newestRowStoreInUse(dc) <= ledger.target().rowStore()) {
       return false;
     }
@@ -32,7 +32,7 @@ public final class Opening {
   }
 
   /** Whether the cluster is new, and has the file of one that had left its first row store. */
-  private static boolean lacksFirstStore(Layout layout, Dc dc, Ledger ledger) {
+  private static boolean lacksFirstStore(Layout layout, Dc dc, ControlState ledger) {
     return ledger.version() == 0 && layout.ofRowStore(0).isRetired(dc);
   }
 
@@ -62,10 +62,13 @@ public final class Opening {
   }
 
   private static Shard finished(Layout store, Dc dc, int number) {
-    return Shard.FIRST.with(Seats.first(store, dc, number)).finishedFromTheStart().changedIn(1);
+    return Shard.FIRST
+        .with(ReplicaAssignment.first(store, dc, number))
+        .finishedFromTheStart()
+        .changedIn(1);
   }
 
-  public static Decision record(Layout layout, Dc dc, Ledger ledger) {
+  public static Decision record(Layout layout, Dc dc, ControlState ledger) {
     Layout target = layout.ofRowStore(layout.newestRowStoreInUse(dc));
     if (lacksFirstStore(layout, dc, ledger)) {
       return startOn(target, layout.ofRowStore(0), dc);
@@ -75,13 +78,16 @@ public final class Opening {
     int epoch = ledger.shards().stream().mapToInt(Shard::epoch).max().orElseThrow() | 1;
     boolean isPaused = ledger.shards().stream().anyMatch(it -> it.wish().paused());
     Shard idle =
-        Shard.FIRST.with(Shard.Wish.NONE.pausing(isPaused)).inEpoch(epoch, 0).changedIn(version);
+        Shard.FIRST
+            .with(Shard.DesiredState.NONE.pausing(isPaused))
+            .inEpoch(epoch, 0)
+            .changedIn(version);
     return new Decision(
         version,
         List.of(),
         IntStream.range(0, target.shards())
-            .mapToObj(
-                number -> new Decision.Change(number, idle.with(Seats.first(target, dc, number))))
+            .mapToObj(number ->
+                new Decision.Change(number, idle.with(ReplicaAssignment.first(target, dc, number))))
             .toList(),
         List.of(),
         null,

@@ -1,6 +1,6 @@
 package feedshift.control.move;
 
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.core.sizing.RowFootprint;
@@ -29,13 +29,13 @@ final class Preflight {
     }
   }
 
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
   private final Map<Integer, Share> shares = new HashMap<>();
   private long allListBytes;
   private long lagMillis;
   private long checkingSince = -1;
 
-  Preflight(Fleet fleet) {
+  Preflight(StoreNodeTracker fleet) {
     this.fleet = fleet;
   }
 
@@ -84,7 +84,7 @@ final class Preflight {
     for (int copy : Shard.each(reportingRows(number)).toArray()) {
       long free = fleet.freeDisk(number, copy);
       // A backfill's own scratch files have taken a part of what it needs.
-      if (free < (hasBegun ? Fleet.LEAST_FREE_DISK : needed(number, copy))) {
+      if (free < (hasBegun ? StoreNodeTracker.LEAST_FREE_DISK : needed(number, copy))) {
         found.add(
             "disk is short on %s: %d MiB free, for about %d MiB more at the peak"
                 .formatted(
@@ -130,6 +130,6 @@ final class Preflight {
   private long needed(int number, int copy) {
     Share share = shares.getOrDefault(fleet.node(number, copy), new Share(0, 0));
     double peak = RowFootprint.peakBytes(share.listBytes, (double) allListBytes, GROWTH);
-    return Math.max(Fleet.LEAST_FREE_DISK, (long) (peak - share.heldBytes));
+    return Math.max(StoreNodeTracker.LEAST_FREE_DISK, (long) (peak - share.heldBytes));
   }
 }

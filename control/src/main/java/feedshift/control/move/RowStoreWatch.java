@@ -33,7 +33,7 @@ public final class RowStoreWatch {
   private static final double HARMFUL_READ_SHARE = 0.02;
   private static final int MUCH_SLOWER = 4;
   private static final int LEAST_CALLS = 20;
-  private static final long IDLE_PERIODS = Brake.periodsIn(3000);
+  private static final long IDLE_PERIODS = CutoverGuard.periodsIn(3000);
 
   private final Latencies list = new Latencies();
   private final Latencies row = new Latencies();

@@ -1,6 +1,6 @@
 package feedshift.control.recovery;
 
-import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Origin;
 import feedshift.control.ledger.PeerApi.Introduction;
 import feedshift.control.ledger.PeerEras;
@@ -21,7 +21,7 @@ public final class PeerEraWatch {
 
   private final Layout layout;
   private final Dc dc;
-  private final Ledger ledger;
+  private final ControlState ledger;
 
   /** By replica, when the last call began whose answer added nothing to the record. */
   private final Map<Integer, Long> askedAt = new HashMap<>();
@@ -31,7 +31,7 @@ public final class PeerEraWatch {
   /** Whether the other side has said that it does not serve. A silent one may be serving. */
   private boolean isOut;
 
-  public PeerEraWatch(Layout layout, Dc dc, Ledger ledger) {
+  public PeerEraWatch(Layout layout, Dc dc, ControlState ledger) {
     this.layout = layout;
     this.dc = dc;
     this.ledger = ledger;

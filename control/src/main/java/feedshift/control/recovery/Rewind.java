@@ -1,7 +1,7 @@
 package feedshift.control.recovery;
 
+import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Decision;
-import feedshift.control.ledger.Ledger;
 import feedshift.control.ledger.PeerApi;
 import feedshift.core.api.DcApi.LogState;
 import feedshift.core.api.DcState.Refill;
@@ -55,7 +55,7 @@ public final class Rewind {
    * Whether every partition has last said that it knows of no loss, and has the newest cut's home
    * events.
    */
-  public boolean holdsHomeOf(Ledger ledger) {
+  public boolean holdsHomeOf(ControlState ledger) {
     long[] cut = ledger.newest().positions();
     return Arrays.stream(latest)
         .allMatch(state ->
@@ -65,18 +65,18 @@ public final class Rewind {
   }
 
   /** The record that ends the streams where the log does, or null if the cuts hold no more. */
-  public @Nullable Decision toLog(Ledger ledger) {
+  public @Nullable Decision toLog(ControlState ledger) {
     return to(reached, ledger);
   }
 
   /** The same for what a refill has kept of one side's streams. */
-  public @Nullable Decision toKept(Refill refill, Ledger ledger) {
+  public @Nullable Decision toKept(Refill refill, ControlState ledger) {
     long[] ends = ledger.newest().positions().clone();
     System.arraycopy(refill.kept(), 0, ends, layout.stream(refill.dc(), 0), layout.partitions());
     return to(ends, ledger);
   }
 
-  private static @Nullable Decision to(long[] ends, Ledger ledger) {
+  private static @Nullable Decision to(long[] ends, ControlState ledger) {
     long[] positions = ledger.newest().positions();
     List<Long> steps =
         IntStream.range(0, ends.length)

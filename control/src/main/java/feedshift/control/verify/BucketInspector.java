@@ -1,6 +1,6 @@
 package feedshift.control.verify;
 
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.core.api.StoreApi;
 import feedshift.core.api.StoreApi.BucketQuery;
 import feedshift.core.api.StoreApi.BucketRows;
@@ -36,7 +36,7 @@ public final class BucketInspector implements Verifier.Inspector {
 
   @Override
   public @Nullable String describe(BucketQuery bucket, int node, int otherNode) {
-    if (node == Fleet.SOURCE || otherNode == Fleet.SOURCE) {
+    if (node == StoreNodeTracker.SOURCE || otherNode == StoreNodeTracker.SOURCE) {
       return "bucket %d, in the sum of all shards".formatted(bucket.bucket());
     }
     Inquiry inquiry = byShard.get(bucket.shard());

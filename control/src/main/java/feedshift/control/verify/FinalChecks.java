@@ -1,7 +1,7 @@
 package feedshift.control.verify;
 
-import feedshift.control.fleet.Fleet;
 import feedshift.control.fleet.NextStep;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import java.util.HashMap;
@@ -28,11 +28,11 @@ public final class FinalChecks {
     boolean isBlocked;
   }
 
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
   private final Map<Integer, Check> checks = new HashMap<>();
   private boolean areAnyRunning;
 
-  public FinalChecks(Fleet fleet) {
+  public FinalChecks(StoreNodeTracker fleet) {
     this.fleet = fleet;
   }
 

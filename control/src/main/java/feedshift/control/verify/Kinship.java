@@ -1,6 +1,6 @@
 package feedshift.control.verify;
 
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import feedshift.core.api.ControlApi.CopyReport;
 import java.util.BitSet;
@@ -24,7 +24,7 @@ final class Kinship {
   /** Every source comes before the copies that were made from it. */
   private final List<Member> members;
 
-  Kinship(Fleet fleet, int shard) {
+  Kinship(StoreNodeTracker fleet, int shard) {
     members =
         Shard.each(Shard.ROWS & fleet.placed(shard))
             .mapToObj(copy -> {

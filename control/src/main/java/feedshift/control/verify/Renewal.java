@@ -1,6 +1,6 @@
 package feedshift.control.verify;
 
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import feedshift.core.api.ControlApi.CopyReport;
 import java.util.Arrays;
@@ -25,7 +25,7 @@ public final class Renewal {
     COMPARISON
   }
 
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
 
   /**
    * By shard whose copies differ, the nodes whose row copies are to be replayed, with the likeliest
@@ -38,7 +38,7 @@ public final class Renewal {
 
   private Need need = Need.NOTHING;
 
-  Renewal(Fleet fleet) {
+  Renewal(StoreNodeTracker fleet) {
     this.fleet = fleet;
   }
 

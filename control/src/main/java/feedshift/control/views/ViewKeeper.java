@@ -1,7 +1,7 @@
 package feedshift.control.views;
 
-import feedshift.control.fleet.Fleet;
-import feedshift.control.ledger.Ledger;
+import feedshift.control.fleet.StoreNodeTracker;
+import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Shard;
 import feedshift.control.verify.Verifier;
 import feedshift.core.api.ControlApi;
@@ -48,9 +48,13 @@ public final class ViewKeeper {
    * @param isAlone false while a second move has copies in another row store
    */
   public record Store(
-      Fleet fleet, Verifier verifier, Shard[] shards, IntConsumer verify, boolean isAlone) {}
+      StoreNodeTracker fleet,
+      Verifier verifier,
+      Shard[] shards,
+      IntConsumer verify,
+      boolean isAlone) {}
 
-  private final Ledger ledger;
+  private final ControlState ledger;
 
   /** By node, its last word on the views that do not serve yet. */
   private final Map<Integer, List<ViewApi.Build>> builds = new TreeMap<>();
@@ -60,7 +64,7 @@ public final class ViewKeeper {
 
   private final Map<View, Wait> waits = new EnumMap<>(View.class);
 
-  public ViewKeeper(Ledger ledger) {
+  public ViewKeeper(ControlState ledger) {
     this.ledger = ledger;
   }
 
@@ -141,7 +145,7 @@ public final class ViewKeeper {
   }
 
   private Wait awaitBuilds(View view, Store store, int number) {
-    Fleet fleet = store.fleet;
+    StoreNodeTracker fleet = store.fleet;
     Shard shard = store.shards[number];
     long behind =
         awaited(shard)
@@ -173,7 +177,7 @@ public final class ViewKeeper {
    * must have been compared once more, with the view. Any other is verified before it serves.
    */
   private Wait awaitVerification(State state, Store store, int number) {
-    Fleet fleet = store.fleet;
+    StoreNodeTracker fleet = store.fleet;
     Shard shard = store.shards[number];
     Shard.Check check = shard.check();
     long rows = Shard.ROWS & awaited(shard);

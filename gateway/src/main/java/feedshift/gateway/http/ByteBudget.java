@@ -12,7 +12,7 @@ public final class ByteBudget {
   private final long limit;
   private final long smallBytes;
   private final long reserve;
-  private final Overdraft overdraft;
+  private final SmallWriteReserve overdraft;
   private final AtomicLong used = new AtomicLong();
   private final AtomicLong refusals = new AtomicLong();
 
@@ -24,7 +24,7 @@ public final class ByteBudget {
     this.limit = limit;
     this.smallBytes = smallBytes;
     this.reserve = reserve;
-    overdraft = new Overdraft(limit / 4);
+    overdraft = new SmallWriteReserve(limit / 4);
   }
 
   public static ByteBudget forHeap(long heapBytes) {
@@ -60,7 +60,7 @@ public final class ByteBudget {
   }
 
   /** A quarter more, for holders that this budget has refused and that will be brief. */
-  public Overdraft overdraft() {
+  public SmallWriteReserve overdraft() {
     return overdraft;
   }
 

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Collects the body of a connection's current request. A large one takes its declared length from
  * the budget at once, lest half-sent bodies fill it and none can end. Others take what has arrived.
  *
- * <p>A modest body that does not fit goes on the {@code Overdraft}. It takes only what has arrived,
- * and has to arrive quickly, so slow uploads cannot use that up too.
+ * <p>A modest body that does not fit goes on the {@code SmallWriteReserve}. It takes only what has
+ * arrived, and has to arrive quickly, so slow uploads cannot use that up too.
  */
 final class RequestBody {
   private static final long OVERDRAFT_NANOS = Duration.ofSeconds(2).toNanos();

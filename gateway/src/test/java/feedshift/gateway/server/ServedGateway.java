@@ -29,7 +29,7 @@ final class ServedGateway implements AutoCloseable {
     this(folder, limits, null, false, List.of());
   }
 
-  /** It is ready only after its {@link Rehearsal}, as in a real node. */
+  /** It is ready only after its {@link GatewayWarmup}, as in a real node. */
   static ServedGateway rehearsed(Path folder, HttpLimits limits)
       throws IOException, InterruptedException {
     return rehearsed(folder, limits, List.of());

@@ -9,7 +9,7 @@ import feedshift.core.config.Layout;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.Places;
 import feedshift.log.partition.RecentEntries;
-import feedshift.log.recovery.Provenance;
+import feedshift.log.recovery.ReplicaValidator;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ final class OrdersRecovery {
 
   private final Partition partition;
   private final Loop loop;
-  private final Provenance provenance;
+  private final ReplicaValidator provenance;
   private final RecentEntries recent;
   private final SetAsideFiles setAside;
   private final SavedOrders saved;
@@ -40,7 +40,7 @@ final class OrdersRecovery {
   OrdersRecovery(
       Partition partition,
       Loop loop,
-      Provenance provenance,
+      ReplicaValidator provenance,
       RecentEntries recent,
       SetAsideFiles setAside,
       SavedOrders saved) {

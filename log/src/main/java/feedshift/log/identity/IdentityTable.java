@@ -36,7 +36,7 @@ public final class IdentityTable {
 
   /**
    * Adds a sighting, beside any others of the identity. The last three are as for {@link
-   * Sightings#add} and {@link Sightings#stampOf}.
+   * IdentityMatches#add} and {@link IdentityMatches#stampOf}.
    */
   public void add(long actor, long id, long hash, long where, long stamp) {
     if (size == actors.length) {
@@ -50,7 +50,7 @@ public final class IdentityTable {
     link(size++);
   }
 
-  public void find(long actor, long id, Sightings into) {
+  public void find(long actor, long id, IdentityMatches into) {
     for (int slot = firstSlot(actor, id); slots[slot] != 0; slot = nextSlot(slot)) {
       int i = slots[slot] - 1;
       if (ids[i] == id && actors[i] == actor) {
@@ -76,7 +76,7 @@ public final class IdentityTable {
   }
 
   /** Reads a cell that {@link #writeSorted} wrote, or several joined. */
-  public static void readCell(ByteReader value, Sightings into) {
+  public static void readCell(ByteReader value, IdentityMatches into) {
     while (value.hasRemaining()) {
       into.add(value.getLong(), value.getSignedVarLong());
       value.getVarLong(); // the stamp, which only files the sighting

@@ -49,7 +49,7 @@ final class TimeSort implements CellSink, AutoCloseable {
       long where = in.getSignedVarLong();
       long stamp = in.getVarLong();
       // The time is now the row, so only the stamp's lowest bit is kept.
-      chunk.add(Sightings.timeOf(stamp), keyOf(actor, id, secret), hash, where, stamp & 1);
+      chunk.add(IdentityMatches.timeOf(stamp), keyOf(actor, id, secret), hash, where, stamp & 1);
       if (chunk.size() == chunkSize) {
         endChunk();
       }

@@ -128,7 +128,7 @@ public final class CutOffEvents {
         TIMEOUT,
         appended -> {
           isBusy = false;
-          if (CarryOver.conflictsIn(appended.outcomes()) > 0) {
+          if (DivergedEventReplayer.conflictsIn(appended.outcomes()) > 0) {
             setAside(name, "some of its identities have since been saved with other content");
           } else {
             finish(name, () -> disk.delete(name));

@@ -93,7 +93,8 @@ final class OldLog {
   }
 
   /** The next events, or none at the end. Throws if it cannot go on. */
-  Batch read(long lineage, Retention retention, CurrentLog today, Succession succession) {
+  Batch read(
+      long lineage, Retention retention, CurrentLog today, UncommittedEntryFilter succession) {
     try {
       if (log == null) {
         log =
@@ -226,7 +227,7 @@ final class OldLog {
   }
 
   /** It takes the mirrored stream too, since the other data center may have lost part of that. */
-  private Batch batchFrom(ClosedLog old, Succession succession) {
+  private Batch batchFrom(ClosedLog old, UncommittedEntryFilter succession) {
     ByteWriter events = new ByteWriter();
     long index = next;
     while (index != ClosedLog.END) {
@@ -257,7 +258,7 @@ final class OldLog {
    * Entries up to the mark never are. They may have been acknowledged, and if the group went on
    * without them, it did so on old disks.
    */
-  private boolean isSuperseded(LogEntry entry, int term, Succession succession) {
+  private boolean isSuperseded(LogEntry entry, int term, UncommittedEntryFilter succession) {
     long index = entry.after().index();
     if (mark == null || index <= mark.lastVouched() || entry.stream() != partition.home()) {
       return false;

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 
 /**
  * Holds a refilled partition back until it is <em>whole</em>: every node of the refill has finished
- * the {@link CarryOver} of its old logs. Any one of those disks may be the only one left, also that
- * of a node whose seat has moved.
+ * the {@link DivergedEventReplayer} of its old logs. Any one of those disks may be the only one
+ * left, also that of a node whose seat has moved.
  */
 public final class RefillBarrier {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -22,7 +22,7 @@ public final class RefillBarrier {
 
   private final Partition partition;
   private final Loop loop;
-  private final CarryOver own;
+  private final DivergedEventReplayer own;
   private final int[] replicas;
   private final Set<Integer> awaitedSeats = new TreeSet<>();
   private volatile boolean areNodesDone;
@@ -31,7 +31,7 @@ public final class RefillBarrier {
   /** The data center's, or 0 until it serves. */
   private long lineage;
 
-  public RefillBarrier(Partition partition, Loop loop, CarryOver own) {
+  public RefillBarrier(Partition partition, Loop loop, DivergedEventReplayer own) {
     this.partition = partition;
     this.loop = loop;
     this.own = own;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One thread uses it, but for the methods that say otherwise.
  */
 public final class StrandedLogs {
-  private record Job(CarryOver logs, CutOffEvents cutOff) {}
+  private record Job(DivergedEventReplayer logs, CutOffEvents cutOff) {}
 
   private final Host host;
   private final Layout layout;
@@ -50,8 +50,8 @@ public final class StrandedLogs {
             .toList();
     CutOffEvents cutOff = new CutOffEvents(partition, loop);
     if (!names.isEmpty() || !cutOff.isEmpty()) {
-      CarryOver logs =
-          new CarryOver(
+      DivergedEventReplayer logs =
+          new DivergedEventReplayer(
               partition,
               loop,
               names,

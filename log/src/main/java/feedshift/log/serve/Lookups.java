@@ -6,8 +6,8 @@ import feedshift.core.config.Dc;
 import feedshift.core.event.EventView;
 import feedshift.log.identity.IdentityIndex;
 import feedshift.log.identity.IdentityIndex.Found;
+import feedshift.log.identity.IdentityMatches;
 import feedshift.log.identity.IndexKeeper;
-import feedshift.log.identity.Sightings;
 import feedshift.log.partition.LogReader;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.RecentEntries;
@@ -50,7 +50,7 @@ public record Lookups(
     byte[] saved = new byte[events.count()];
     ByteReader in = new ByteReader(events.bytes());
     EventView event = new EventView();
-    Sightings sightings = new Sightings();
+    IdentityMatches sightings = new IdentityMatches();
     try (IdentityIndex.Reader index = indexKeeper.index().reader()) {
       if (index.needsOld(events, false, old)) {
         IdentityIndex current = indexKeeper.index();

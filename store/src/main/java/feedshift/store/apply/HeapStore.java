@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row engine's runs with no disk behind them, for a {@link StepRehearsal}. It keeps only its
+ * The row engine's runs with no disk behind them, for a {@link StoreWarmup}. It keeps only its
  * newest version, and belongs to one thread.
  */
 final class HeapStore implements Store {

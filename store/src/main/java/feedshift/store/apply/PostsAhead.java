@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PostsAhead {
   private final StoreNode node;
-  private final Step.Manner manner;
+  private final ApplyBatch.Manner manner;
   private final int[] shards;
   private final Cut from;
   private final Cut to;
@@ -43,7 +43,7 @@ final class PostsAhead {
    */
   PostsAhead(
       StoreNode node,
-      Step.Manner manner,
+      ApplyBatch.Manner manner,
       int[] shards,
       Cut from,
       Cut to,

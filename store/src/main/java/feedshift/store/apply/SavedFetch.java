@@ -3,7 +3,7 @@ package feedshift.store.apply;
 import feedshift.runtime.Codec;
 import feedshift.runtime.Disk;
 import feedshift.runtime.SmallFile;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.views.sort.Scratch;
 import feedshift.views.sort.ScratchFile;
 import java.io.UncheckedIOException;
@@ -50,7 +50,7 @@ final class SavedFetch {
   private static final Codec<State> CODEC = Codec.of(State.class).paddedWithZeros(1);
 
   /** The step that uses it. Only the loop reads and sets this and the next. */
-  @Nullable Step step;
+  @Nullable ApplyBatch step;
 
   /** Since when its copies have waited for disk space. */
   @Nullable Long waitsSince;
@@ -119,7 +119,7 @@ final class SavedFetch {
   }
 
   /** Whether it has changes that go on from where the copy stands. */
-  boolean isFor(Copy copy) {
+  boolean isFor(ShardReplica copy) {
     Part part = parts.get(copy.shard);
     return part != null
         && !unwanted.get(copy.shard)

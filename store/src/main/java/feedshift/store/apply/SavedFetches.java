@@ -8,10 +8,10 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.LogReserve;
 import feedshift.store.copies.Mark;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.pace.Throttle;
 import java.util.ArrayList;
@@ -36,13 +36,13 @@ final class SavedFetches {
   private final Layout layout;
   private final Copies copies;
   private final Throttle throttle;
-  private final Predicate<Copy> serves;
+  private final Predicate<ShardReplica> serves;
   private final LogReserve reserve;
   private final List<SavedFetch> all = new ArrayList<>();
   private @Nullable Disk folder;
   private long nextNumber;
 
-  SavedFetches(StoreNode node, Copies copies, Throttle throttle, Predicate<Copy> serves) {
+  SavedFetches(StoreNode node, Copies copies, Throttle throttle, Predicate<ShardReplica> serves) {
     this.node = node;
     this.throttle = throttle;
     host = node.host();
@@ -56,10 +56,10 @@ final class SavedFetches {
   void prune() {
     folder();
     for (SavedFetch fetch : List.copyOf(all)) {
-      Step step = fetch.step;
+      ApplyBatch step = fetch.step;
       boolean mustGo = isSpaceNeeded(usersOf(fetch));
       for (SavedFetch.Part part : fetch.parts()) {
-        Copy copy = copies.get(part.shard());
+        ShardReplica copy = copies.get(part.shard());
         boolean isUnbuilt = copy != null && fetch.isFor(copy);
         // A running step has the files of its unbuilt copies open, even of those that have closed.
         boolean isUseless =
@@ -83,7 +83,7 @@ final class SavedFetches {
   }
 
   /** Whether a copy has been built, but a restart would still put it back to the fetch's start. */
-  private boolean awaitsFlush(Copy copy, SavedFetch fetch) {
+  private boolean awaitsFlush(ShardReplica copy, SavedFetch fetch) {
     long[] from = fetch.state().from();
     return !Arrays.equals(copy.positions, from)
         && Arrays.equals(
@@ -91,7 +91,7 @@ final class SavedFetches {
   }
 
   /** Whether the log or a copy that serves lacks the space that these copies' changes take. */
-  private boolean isSpaceNeeded(List<Copy> users) {
+  private boolean isSpaceNeeded(List<ShardReplica> users) {
     if (users.isEmpty() || users.stream().anyMatch(serves)) {
       return false;
     }
@@ -106,7 +106,7 @@ final class SavedFetches {
             .anyMatch(copy -> serves.test(copy) && copy.waitsForDisk(host.nanoTime()));
   }
 
-  private static void retain(SavedFetch fetch, List<Copy> users) {
+  private static void retain(SavedFetch fetch, List<ShardReplica> users) {
     for (SavedFetch.Part part : fetch.parts()) {
       if (users.stream().noneMatch(copy -> copy.shard == part.shard())) {
         fetch.drop(part.shard());
@@ -118,16 +118,16 @@ final class SavedFetches {
     all.forEach(fetch -> fetch.giveUp(shard));
   }
 
-  List<Copy> usersOf(SavedFetch fetch) {
+  List<ShardReplica> usersOf(SavedFetch fetch) {
     return copies.all().stream().filter(fetch::isFor).toList();
   }
 
-  @Nullable SavedFetch of(Copy copy) {
+  @Nullable SavedFetch of(ShardReplica copy) {
     return all.stream().filter(fetch -> fetch.isFor(copy)).findFirst().orElse(null);
   }
 
   /** The saved fetch with which some of the copies can go on toward a cut, if there is one. */
-  @Nullable SavedFetch among(List<Copy> group, Cut target) {
+  @Nullable SavedFetch among(List<ShardReplica> group, Cut target) {
     return all.stream()
         .filter(fetch -> group.stream().anyMatch(fetch::isFor))
         .filter(fetch -> CutHistory.holds(target, fetch.state().range().reached()))
@@ -149,11 +149,11 @@ final class SavedFetches {
     if (fetch.waitsSince == null) {
       fetch.waitsSince = host.nanoTime();
     }
-    return host.nanoTime() - fetch.waitsSince < Step.DISK_PATIENCE_NANOS;
+    return host.nanoTime() - fetch.waitsSince < ApplyBatch.DISK_PATIENCE_NANOS;
   }
 
   /** Readies a fetch for a replay of just these copies: the saved one, or else a new one. */
-  SavedFetch prepare(@Nullable SavedFetch saved, List<Copy> group) {
+  SavedFetch prepare(@Nullable SavedFetch saved, List<ShardReplica> group) {
     SavedFetch fetch = saved;
     if (fetch == null) {
       fetch = new SavedFetch(folder(), PREFIX + nextNumber++);
@@ -166,7 +166,7 @@ final class SavedFetches {
   }
 
   /** The step has ended. */
-  void release(Step step) {
+  void release(ApplyBatch step) {
     all.stream().filter(fetch -> step.equals(fetch.step)).forEach(fetch -> fetch.step = null);
   }
 

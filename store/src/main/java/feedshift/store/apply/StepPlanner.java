@@ -6,8 +6,8 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import feedshift.store.copies.CacheBudget;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.LogReserve;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.fetch.ChangeSource;
 import feedshift.store.fetch.LogClient;
@@ -25,7 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Decides how a {@link Step} runs: its source, its threads, its pace and its memory. */
+/** Decides how a {@link ApplyBatch} runs: its source, its threads, its pace and its memory. */
 final class StepPlanner {
   /** A live step takes one more thread for each this many events that its copies are behind. */
   private static final long EVENTS_PER_BUILDER = 25_000;
@@ -59,8 +59,8 @@ final class StepPlanner {
   }
 
   /** A step for copies that stand at the same positions. */
-  Step plan(Step.Owner owner, List<Copy> group, Cut target, Cut newest) {
-    Step.Manner manner = manner(group, target, newest);
+  ApplyBatch plan(ApplyBatch.Owner owner, List<ShardReplica> group, Cut target, Cut newest) {
+    ApplyBatch.Manner manner = manner(group, target, newest);
     long memory =
         CacheBudget.spool(host, manner.isReplay())
             + CacheBudget.extraSpool(host, node.role(), manner.isReplay());
@@ -69,7 +69,8 @@ final class StepPlanner {
     long most = manner.isReplay() ? Math.max(memory, free / 5 * 3) : memory;
     Workspace space =
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
-    Step step = new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));
+    ApplyBatch step =
+        new ApplyBatch(node, owner, group, target, manner, new Spool(group.size(), space, most));
     // A content shard is the longest task, and a worker gets three times a background thread's
     // share.
     if (manner.isReplay() && areWorkersFree()) {
@@ -85,8 +86,8 @@ final class StepPlanner {
         && copies.all().stream().noneMatch(copy -> copy.isLive);
   }
 
-  private Step.Manner manner(List<Copy> group, Cut target, Cut newest) {
-    Copy first = group.getFirst();
+  private ApplyBatch.Manner manner(List<ShardReplica> group, Cut target, Cut newest) {
+    ShardReplica first = group.getFirst();
     Scratch scratch =
         group.stream().anyMatch(copy -> serves(copy, newest))
             ? copies.scratch()
@@ -127,7 +128,7 @@ final class StepPlanner {
     return manner(true, source, host.background(), builders, pace, scratch);
   }
 
-  private Step.Manner manner(
+  private ApplyBatch.Manner manner(
       boolean isReplay,
       ChangeSource source,
       Executor threads,
@@ -135,7 +136,7 @@ final class StepPlanner {
       @Nullable Throttle pace,
       Scratch scratch) {
     FanOutLimits limits = FanOutLimits.of(host.heapBytes(), node.layout().sharding().feedShards());
-    return new Step.Manner(
+    return new ApplyBatch.Manner(
         isReplay,
         source,
         log,
@@ -163,7 +164,7 @@ final class StepPlanner {
     return Math.clamp(host.cores() - 1L, 1, MOST_BUILDERS);
   }
 
-  private int liveBuilders(long events, List<Copy> group) {
+  private int liveBuilders(long events, List<ShardReplica> group) {
     if (host.cores() == 1) {
       // A lone worker takes the copies in turn anyway, and need not wait for the loop between them.
       return group.size();
@@ -178,14 +179,14 @@ final class StepPlanner {
   }
 
   /** Whether the other row nodes are likely to be replaying the same range, and serving nobody. */
-  private boolean isMoving(List<Copy> group, Cut target) {
+  private boolean isMoving(List<ShardReplica> group, Cut target) {
     return node.role() == Role.ROW
         && group.stream().noneMatch(copy -> serves(copy, target))
         && Relays.areWorthwhile(node.layout(), node.layout().node(host.node()).dc());
   }
 
   /** Whether the cut has this store serve the copy's shard. */
-  boolean serves(Copy copy, Cut cut) {
+  boolean serves(ShardReplica copy, Cut cut) {
     return !node.isBuildingView() && Role.servingIn(cut.epochs()[copy.shard]) == node.role();
   }
 }

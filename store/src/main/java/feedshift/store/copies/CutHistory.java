@@ -23,7 +23,7 @@ public final class CutHistory {
   private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
   private final ArrayDeque<Raise> raises = new ArrayDeque<>();
   private final Map<Integer, Cut> toVerify = new HashMap<>();
-  private final Set<Copy> heldBack = new HashSet<>();
+  private final Set<ShardReplica> heldBack = new HashSet<>();
   private long visible;
   private long oldestReadable;
 
@@ -73,11 +73,11 @@ public final class CutHistory {
   }
 
   /** Gives a copy no cut until it is released. See {@code HistoryCheck}. */
-  public void holdBack(Copy copy) {
+  public void holdBack(ShardReplica copy) {
     heldBack.add(copy);
   }
 
-  public void release(Copy copy) {
+  public void release(ShardReplica copy) {
     heldBack.remove(copy);
   }
 
@@ -85,7 +85,7 @@ public final class CutHistory {
    * The cut that a copy should reach next, if any. It skips those that nobody will ask for: the
    * ones before the visible cut, except one that is to be verified.
    */
-  public @Nullable Cut next(Copy copy, long verifyCut) {
+  public @Nullable Cut next(ShardReplica copy, long verifyCut) {
     if (heldBack.contains(copy)) {
       return null;
     }

@@ -5,8 +5,8 @@ import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.engine.RowStore;
 import feedshift.runtime.Disk;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.Mark;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ final class CleanFiles {
   private record Claim(long[] positions, Set<String> strays, long nanoTime) {}
 
   private final StoreNode node;
-  private List<Copy> copies = List.of();
+  private List<ShardReplica> copies = List.of();
   private @Nullable Claim claim;
   private long[] clean;
 
@@ -39,12 +39,12 @@ final class CleanFiles {
   }
 
   /** How much of each stream a row copy has summed up in one file. */
-  static long[] mergedThrough(Copy copy, Layout layout) {
+  static long[] mergedThrough(ShardReplica copy, Layout layout) {
     return Mark.decode(((RowStore) copy.store).mergedPosition(), layout).positions();
   }
 
   /** Takes all of the node's row copies. */
-  synchronized long[] through(List<Copy> rowCopies) {
+  synchronized long[] through(List<ShardReplica> rowCopies) {
     if (!rowCopies.equals(copies)) {
       // A new copy may have taken texts from a log or a sibling that had yet to erase them.
       copies = rowCopies;
@@ -108,7 +108,7 @@ final class CleanFiles {
         .filter(name -> !name.matches("scratch|verified-\\d+"))
         .forEach(name -> strays.add("rows/" + name));
     rows.folder("scratch").list().forEach(name -> strays.add("rows/scratch/" + name));
-    for (Copy copy : copies) {
+    for (ShardReplica copy : copies) {
       String folder = "rows/shard-" + copy.shard;
       strays.remove(folder);
       ((RowStore) copy.store).strayFiles().forEach(name -> strays.add(folder + "/" + name));

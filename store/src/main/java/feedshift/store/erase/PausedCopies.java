@@ -6,7 +6,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.SmallFile;
 import feedshift.store.apply.Advancer;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -36,7 +36,7 @@ public final class PausedCopies {
   private final Advancer advancer;
   private final IntPredicate isPaused;
   private final SmallFile<Lag> file;
-  private final Map<Copy, Long> pausedSince = new LinkedHashMap<>();
+  private final Map<ShardReplica, Long> pausedSince = new LinkedHashMap<>();
 
   /** {@code isPaused} says whether the operator has paused a shard. */
   public PausedCopies(StoreNode node, Copies copies, Advancer advancer, IntPredicate isPaused) {
@@ -47,18 +47,18 @@ public final class PausedCopies {
     file = new SmallFile<>(node.host().disk(), "lagging-since", 1, Codec.of(Lag.class));
   }
 
-  boolean includes(Copy copy) {
+  boolean includes(ShardReplica copy) {
     return isPaused.test(copy.shard) && advancer.isPaused(copy);
   }
 
   void emptyIfDue(long[] horizon) {
     long now = node.host().wallMillis();
-    List<Copy> lagging =
+    List<ShardReplica> lagging =
         copies.all().stream().filter(copy -> !Positions.hold(copy.positions, horizon)).toList();
-    List<Copy> paused = lagging.stream().filter(this::includes).toList();
+    List<ShardReplica> paused = lagging.stream().filter(this::includes).toList();
     pausedSince.keySet().retainAll(paused);
     paused.forEach(copy -> pausedSince.putIfAbsent(copy, now));
-    List<Copy> stopped =
+    List<ShardReplica> stopped =
         pausedSince.entrySet().stream()
             .filter(it -> now - it.getValue() >= SHORT_PAUSE.toMillis())
             .map(Map.Entry::getKey)
@@ -96,7 +96,7 @@ public final class PausedCopies {
     }
   }
 
-  private void empty(Copy copy) {
+  private void empty(ShardReplica copy) {
     try {
       if (advancer.startAnew(copy)) {
         LOG.warn(

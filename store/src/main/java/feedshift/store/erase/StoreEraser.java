@@ -10,7 +10,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.SmallFile;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -96,7 +96,7 @@ public final class StoreEraser {
       return CompletableFuture.completedFuture(
           report(cut, nothing, "it has yet to hear from control"));
     }
-    List<Copy> rowCopies = rowCopies();
+    List<ShardReplica> rowCopies = rowCopies();
     boolean isOrdered = node.role() == Role.ROW && orders.lineage() == copies.lineage();
     if (isOrdered) {
       wanted = orders.wanted();
@@ -125,7 +125,7 @@ public final class StoreEraser {
   }
 
   /** Steps do this as they go, but a copy that gets no events would keep such files for ever. */
-  private void releaseReplacedFiles(Copy copy, long oldestCut) {
+  private void releaseReplacedFiles(ShardReplica copy, long oldestCut) {
     if (copy.step == null) {
       copy.letGo(oldestCut);
       long oldestVersion = copy.oldestStoreVersion();
@@ -165,7 +165,7 @@ public final class StoreEraser {
 
   private void mergeNext() {
     long[] goal = Positions.max(wanted, Objects.requireNonNullElse(routineGoal, wanted));
-    List<Copy> left =
+    List<ShardReplica> left =
         rowCopies().stream()
             .filter(copy -> !Positions.hold(CleanFiles.mergedThrough(copy, node.layout()), goal))
             .toList();
@@ -174,7 +174,7 @@ public final class StoreEraser {
       node.loop().schedule(CHECK, this::mergeNext);
     }
     String why = "";
-    for (Copy copy : left) {
+    for (ShardReplica copy : left) {
       // A paused copy still loses the texts whose deletes it has.
       boolean mergesPart =
           pausedCopies.includes(copy)
@@ -189,7 +189,7 @@ public final class StoreEraser {
     obstacle = why;
   }
 
-  private String obstacleTo(Copy copy, long[] goal) {
+  private String obstacleTo(ShardReplica copy, long[] goal) {
     String failure = copy.store.writeFailure();
     if (!failure.isEmpty()) {
       return "it cannot write the files of shard " + copy.shard + ": " + failure;
@@ -204,7 +204,7 @@ public final class StoreEraser {
         : "it lacks the disk space to merge shard " + copy.shard;
   }
 
-  private List<Copy> rowCopies() {
+  private List<ShardReplica> rowCopies() {
     return node.role() == Role.ROW ? List.copyOf(copies.all()) : List.of();
   }
 }

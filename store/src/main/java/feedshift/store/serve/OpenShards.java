@@ -7,7 +7,7 @@ import feedshift.engine.Snapshot;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ final class OpenShards implements AutoCloseable {
    *
    * @param later the versions after it
    */
-  record Opened(Copy copy, Version version, Snapshot snapshot, List<Version> later) {}
+  record Opened(ShardReplica copy, Version version, Snapshot snapshot, List<Version> later) {}
 
   /**
    * Which reads may pass.
@@ -70,7 +70,7 @@ final class OpenShards implements AutoCloseable {
     if (!fence.stores.contains(Role.servingIn(epoch))) {
       throw new Refused(Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not this store's");
     }
-    Copy copy = copies.get(shard);
+    ShardReplica copy = copies.get(shard);
     List<Version> window = copy == null ? List.of() : copy.window();
     if (copy == null || window.isEmpty()) {
       throw new Refused(Refused.Reason.NOT_READY, "no live copy of shard " + shard);
@@ -81,7 +81,7 @@ final class OpenShards implements AutoCloseable {
     if (cut > window.getLast().cut().number()) {
       throw NOT_YET;
     }
-    int index = Copy.indexOf(window, cut);
+    int index = ShardReplica.indexOf(window, cut);
     if (index >= 0 && window.get(index).cut().epochs()[shard] != epoch) {
       throw new Refused(
           Refused.Reason.STALE_EPOCH,
@@ -100,7 +100,7 @@ final class OpenShards implements AutoCloseable {
     return opened.getLast();
   }
 
-  private void requireEvents(CutIdentity meant, Copy copy, Cut held) {
+  private void requireEvents(CutIdentity meant, ShardReplica copy, Cut held) {
     boolean hasPositions =
         opened.isEmpty()
             ? held.fingerprint() == meant.fingerprint()

@@ -9,8 +9,8 @@ import feedshift.runtime.Host;
 import feedshift.runtime.NewerFormat;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.CutHistory;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -47,7 +47,7 @@ final class Borrower {
   /** A shard's way to a verified copy, which may take several tries. */
   private static final class Repair {
     final Siblings.Tries tries = new Siblings.Tries();
-    Copy copy;
+    ShardReplica copy;
 
     /** Whether the copy is empty, and kept from its replay. */
     boolean isHeld;
@@ -61,7 +61,7 @@ final class Borrower {
     int lacks;
     String lastFailure = "no sibling has a verified copy";
 
-    Repair(Copy copy) {
+    Repair(ShardReplica copy) {
       this.copy = copy;
     }
   }
@@ -73,7 +73,7 @@ final class Borrower {
   private final CutHistory cuts;
   private final IntFunction<ShardPlan> plans;
   private final ByteRate rate;
-  private final Consumer<Copy> onFilled;
+  private final Consumer<ShardReplica> onFilled;
   private final Siblings siblings;
   private final Map<Integer, Repair> repairs = new TreeMap<>();
 
@@ -90,7 +90,7 @@ final class Borrower {
       CutHistory cuts,
       IntFunction<ShardPlan> plans,
       ByteRate rate,
-      Consumer<Copy> onFilled) {
+      Consumer<ShardReplica> onFilled) {
     this.node = node;
     host = node.host();
     layout = node.layout();
@@ -110,7 +110,7 @@ final class Borrower {
     }
     answeredAt = controlAnsweredAt;
     repairs.values().removeIf(this::isOver);
-    for (Copy copy : copies.all()) {
+    for (ShardReplica copy : copies.all()) {
       Repair repair = repairs.get(copy.shard);
       if (!copy.isVouched && (repair == null || !repair.copy.equals(copy))) {
         meet(copy);
@@ -124,7 +124,7 @@ final class Borrower {
   }
 
   /** The part of a copy's files that has arrived. */
-  double progress(Copy copy) {
+  double progress(ShardReplica copy) {
     return download != null && current != null && current.copy.equals(copy)
         ? download.progress()
         : 0;
@@ -141,7 +141,7 @@ final class Borrower {
   }
 
   /** Takes on a copy that has just been opened. */
-  private void meet(Copy copy) {
+  private void meet(ShardReplica copy) {
     Repair repair = repairs.computeIfAbsent(copy.shard, _ -> new Repair(copy));
     release(repair);
     repair.copy = copy;
@@ -237,7 +237,7 @@ final class Borrower {
       return;
     }
     long began = host.nanoTime();
-    Copy empty = repair.copy;
+    ShardReplica empty = repair.copy;
     IncomingFiles files =
         new IncomingFiles(copies.inbox(downloads++), layout, empty.owner, lender, loan);
     LOG.info("shard {}: copying {} MiB from {}", empty.shard, bytes >> 20, layout.nameOf(lender));
@@ -282,14 +282,14 @@ final class Borrower {
   }
 
   private void adopt(
-      Repair repair, Copy empty, IncomingFiles files, @Nullable RuntimeException failure) {
+      Repair repair, ShardReplica empty, IncomingFiles files, @Nullable RuntimeException failure) {
     if (failure != null) {
       throw failure;
     }
     if (empty.isClosed() || !mayBorrow(repair)) {
       throw new CancellationException();
     }
-    Copy filled = copies.replace(empty, files.inbox());
+    ShardReplica filled = copies.replace(empty, files.inbox());
     filled.measure(host.nanoTime(), true);
     meet(filled);
     repair.lastFailure = "the files that it got were not sound";

@@ -9,7 +9,7 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -23,12 +23,12 @@ final class Lender {
   static final Duration LEASE = Duration.ofSeconds(15);
 
   private static final class Lease {
-    final Copy copy;
+    final ShardReplica copy;
     final SavedFiles files;
     long endsAt;
     int reads;
 
-    Lease(Copy copy, SavedFiles files, long endsAt) {
+    Lease(ShardReplica copy, SavedFiles files, long endsAt) {
       this.copy = copy;
       this.files = files;
       this.endsAt = endsAt;
@@ -80,7 +80,7 @@ final class Lender {
    * A copy may lend while it catches up after a restart. One that is short of disk needs the space
    * that a loan would keep.
    */
-  private boolean mayLend(Copy copy) {
+  private boolean mayLend(ShardReplica copy) {
     return hasPlan
         && !copy.isClosed()
         && copy.isVouched
@@ -90,7 +90,7 @@ final class Lender {
 
   private ShipApi.Loan lend(ShipApi.LoanQuery query) {
     DcState.requireLineage(query.lineage(), copies.lineage());
-    Copy copy = copies.get(query.shard());
+    ShardReplica copy = copies.get(query.shard());
     if (copy == null || !mayLend(copy)) {
       throw new Refused(Refused.Reason.NOT_READY, "it has no verified copy");
     }

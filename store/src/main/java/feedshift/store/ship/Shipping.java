@@ -2,8 +2,8 @@ package feedshift.store.ship;
 
 import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.CutHistory;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -35,7 +35,7 @@ public final class Shipping {
       CutHistory cuts,
       IntFunction<ShardPlan> plans,
       DoubleSupplier pace,
-      Consumer<Copy> onFilled) {
+      Consumer<ShardReplica> onFilled) {
     int self = node.host().node();
     lender =
         new Lender(
@@ -60,7 +60,7 @@ public final class Shipping {
   }
 
   /** The progress to report for a copy whose files are arriving, and else 0. */
-  public double progress(Copy copy) {
+  public double progress(ShardReplica copy) {
     return PROGRESS_OF_FILES * borrower.progress(copy);
   }
 }

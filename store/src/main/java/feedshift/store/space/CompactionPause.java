@@ -2,7 +2,7 @@ package feedshift.store.space;
 
 import feedshift.core.sizing.ListBudget;
 import feedshift.liststore.ListStore;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import java.time.Duration;
 import java.util.List;
 
@@ -47,7 +47,7 @@ final class CompactionPause {
     return isNeeded;
   }
 
-  void update(List<Copy> copies, long newestCut, long nowNanos) {
+  void update(List<ShardReplica> copies, long newestCut, long nowNanos) {
     measure(copies.stream().mapToLong(copy -> lists(copy).bytesWithVoids()).sum(), nowNanos);
     long voids =
         copies.stream()
@@ -80,11 +80,11 @@ final class CompactionPause {
     measuredAt = nowNanos;
   }
 
-  private static long nextCut(Copy copy) {
+  private static long nextCut(ShardReplica copy) {
     return copy.step == null ? copy.appliedCut() : copy.step.target.number();
   }
 
-  private static ListStore lists(Copy copy) {
+  private static ListStore lists(ShardReplica copy) {
     return (ListStore) copy.store;
   }
 }

@@ -2,7 +2,7 @@ package feedshift.store.space;
 
 import feedshift.core.config.Sharding;
 import feedshift.core.sizing.ListBudget;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -35,9 +35,9 @@ record RebuildShare(long mostBytes, long aimBytes) {
    * @param wayBack what it leaves of the free room, if that is enough for a rollback
    */
   static RebuildShare of(
-      Copy copy,
+      ShardReplica copy,
       boolean serves,
-      List<Copy> all,
+      List<ShardReplica> all,
       ListBudget budget,
       Sharding sharding,
       long viewBytes,
@@ -48,7 +48,7 @@ record RebuildShare(long mostBytes, long aimBytes) {
     // The node had more memory then, or other copies have since grown into the room.
     double scale =
         former + viewBytes > limit ? AIMED_FULLNESS * roomBytes / (former + viewBytes) : 1;
-    ToLongFunction<Copy> claim =
+    ToLongFunction<ShardReplica> claim =
         other ->
             isUnbuilt(other, copy)
                 ? Math.max(
@@ -77,7 +77,7 @@ record RebuildShare(long mostBytes, long aimBytes) {
   }
 
   /** Whether a copy has as much of its replay ahead of it as the one that is built next. */
-  private static boolean isUnbuilt(Copy other, Copy next) {
+  private static boolean isUnbuilt(ShardReplica other, ShardReplica next) {
     return !other.isLive
         && Arrays.stream(other.positions).sum() <= Arrays.stream(next.positions).sum();
   }

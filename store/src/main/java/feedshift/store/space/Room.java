@@ -3,8 +3,8 @@ package feedshift.store.space;
 import feedshift.core.config.Role;
 import feedshift.runtime.Pacer;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.CutHistory;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import feedshift.views.feeds.FanOutLimits;
 
@@ -29,22 +29,22 @@ public interface Room {
   /**
    * What a copy's next build must keep to, which takes it through this part of its cut's events.
    */
-  FanOutLimits limit(Copy copy, FanOutLimits limits, double progress);
+  FanOutLimits limit(ShardReplica copy, FanOutLimits limits, double progress);
 
   /** Whether a copy's build may begin beside those that are running. */
-  default boolean mayBuild(Copy copy) {
+  default boolean mayBuild(ShardReplica copy) {
     return true;
   }
 
   /** A pacer for a copy's next build, which may stop it. */
-  default Pacer guard(Copy copy) {
+  default Pacer guard(ShardReplica copy) {
     return Pacer.NONE;
   }
 
   /** A copy's step has stopped for lack of room. */
-  void lacked(Copy copy, RuntimeException lack);
+  void lacked(ShardReplica copy, RuntimeException lack);
 
-  boolean holdsBack(Copy copy);
+  boolean holdsBack(ShardReplica copy);
 
   /** Whether removals come faster than their room is won back, so that their sender must wait. */
   default boolean isClogged() {

@@ -2,9 +2,9 @@ package feedshift.store.space;
 
 import feedshift.core.config.Role;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.ListStorage;
 import feedshift.store.copies.LogReserve;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.util.Arrays;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class SpareRoom {
             ? "memory is short on %s: the view does not fit beside its list copies; raise its heap_mb, or finish the move"
             : "disk is short on %s: the view does not fit in what its other copies can spare";
     long now = node.host().nanoTime();
-    for (Copy copy : List.copyOf(copies.all())) {
+    for (ShardReplica copy : List.copyOf(copies.all())) {
       copies.empty(copy).holdBack(failures, why.formatted(name), now);
     }
     hasBegun = false;

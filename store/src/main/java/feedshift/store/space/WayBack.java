@@ -1,7 +1,7 @@
 package feedshift.store.space;
 
 import feedshift.core.config.Sharding;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -15,10 +15,14 @@ import java.util.function.Predicate;
 record WayBack(long bytes, long sharers) {
   static final WayBack NONE = new WayBack(0, 0);
 
-  static WayBack of(List<Copy> main, List<Copy> views, Predicate<Copy> serves, Sharding sharding) {
+  static WayBack of(
+      List<ShardReplica> main,
+      List<ShardReplica> views,
+      Predicate<ShardReplica> serves,
+      Sharding sharding) {
     long bytes = 0;
     long sharers = 0;
-    for (Copy copy : main.stream().filter(serves.negate()).toList()) {
+    for (ShardReplica copy : main.stream().filter(serves.negate()).toList()) {
       if (!copy.isLive && sharding.holdsFeeds(copy.shard)) {
         bytes += knownBytes(copy);
         sharers++;
@@ -26,20 +30,23 @@ record WayBack(long bytes, long sharers) {
         bytes += expectedBytes(copy, main, serves, sharding);
       }
     }
-    for (Copy view : views.stream().filter(serves.negate()).toList()) {
+    for (ShardReplica view : views.stream().filter(serves.negate()).toList()) {
       bytes += expectedBytes(view, views, serves, sharding) - knownBytes(view);
     }
     return new WayBack(bytes, sharers);
   }
 
   /** What a copy takes, or took before a restart. */
-  static long knownBytes(Copy copy) {
+  static long knownBytes(ShardReplica copy) {
     return Math.max(copy.bytes(), copy.formerBytes);
   }
 
   /** An empty disk has no former sizes, so the serving copies of the same kind stand in. */
   private static long expectedBytes(
-      Copy copy, List<Copy> peers, Predicate<Copy> serves, Sharding sharding) {
+      ShardReplica copy,
+      List<ShardReplica> peers,
+      Predicate<ShardReplica> serves,
+      Sharding sharding) {
     if (copy.isLive || copy.formerBytes > 0) {
       return knownBytes(copy);
     }

@@ -8,9 +8,9 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.Mark;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.fetch.LogClient;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ public final class HistoryCheck {
   /** A log that takes longer is short, which control finds out. */
   private static final long COMPARE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private record Proof(Copy copy, long era) {}
+  private record Proof(ShardReplica copy, long era) {}
 
   private final Host host;
   private final Layout layout;
@@ -53,7 +53,7 @@ public final class HistoryCheck {
   private final LogClient log;
 
   /** The copies that wait for their check, and since when. */
-  private final Map<Copy, Long> waiting = new LinkedHashMap<>();
+  private final Map<ShardReplica, Long> waiting = new LinkedHashMap<>();
 
   /** The comparisons for an era that are under way. */
   private final Set<Proof> proofs = new HashSet<>();
@@ -82,7 +82,7 @@ public final class HistoryCheck {
     if (newest == null) {
       return;
     }
-    for (Copy copy : copies.all()) {
+    for (ShardReplica copy : copies.all()) {
       if (!CutHistory.holds(newest, copy.positions) || (!areAllListed && hasEvents(copy))) {
         waiting.putIfAbsent(copy, nowNanos);
         cuts.holdBack(copy);
@@ -94,7 +94,7 @@ public final class HistoryCheck {
     }
     areAllListed = true;
 
-    List<Copy> due = new ArrayList<>();
+    List<ShardReplica> due = new ArrayList<>();
     waiting.forEach((copy, since) -> {
       if (copy.isClosed() || CutHistory.holds(newest, copy.positions)) {
         due.add(copy);
@@ -112,8 +112,8 @@ public final class HistoryCheck {
    * Compares the readable copies that are not proven in an era. They go on applying cuts meanwhile.
    */
   public void proveIn(long era) {
-    List<Copy> due = new ArrayList<>();
-    for (Copy copy : copies.all()) {
+    List<ShardReplica> due = new ArrayList<>();
+    for (ShardReplica copy : copies.all()) {
       if (copy.appliedCut() >= 0
           && !copy.isProvenIn(era)
           && !proofs.contains(new Proof(copy, era))) {
@@ -122,12 +122,12 @@ public final class HistoryCheck {
     }
     // A copy that stands elsewhere in the log may get no answer, which must not hold up the rest.
     due.stream()
-        .collect(Collectors.groupingBy(Copy::appliedCut))
+        .collect(Collectors.groupingBy(ShardReplica::appliedCut))
         .values()
         .forEach(alike -> prove(alike, era));
   }
 
-  private void prove(List<Copy> alike, long era) {
+  private void prove(List<ShardReplica> alike, long era) {
     // Reading a mark may fail, and the next round must then try again.
     var queries = queriesFor(alike);
     alike.forEach(copy -> proofs.add(new Proof(copy, era)));
@@ -136,7 +136,7 @@ public final class HistoryCheck {
         queries,
         () -> true,
         () -> {
-          for (Copy copy : alike) {
+          for (ShardReplica copy : alike) {
             proofs.remove(new Proof(copy, era));
             if (!copy.isClosed()) {
               copy.noteProvenIn(era);
@@ -146,14 +146,14 @@ public final class HistoryCheck {
   }
 
   /** Puts up a copy that has been opened on another node's files. */
-  public void add(Copy copy) {
+  public void add(ShardReplica copy) {
     waiting.put(copy, host.nanoTime());
     cuts.holdBack(copy);
   }
 
   /** Live copies have the same events, so one of them speaks for all. */
   private void sample(int partition) {
-    Copy copy =
+    ShardReplica copy =
         copies.all().stream()
             .filter(each -> each.isLive && each.step == null)
             .findAny()
@@ -178,7 +178,7 @@ public final class HistoryCheck {
 
   /** A log replica has started. Copies go on meanwhile, since that is mostly a plain restart. */
   public void compareLive(int partition, CompletableFuture<Method.None> done) {
-    Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
+    Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queries = new LinkedHashMap<>();
     copies.all().stream()
         .filter(copy -> copy.isLive || copy.appliedCut() >= 0)
         .forEach(copy -> addQuery(queries, copy, Mark.of(copy.store, layout), partition));
@@ -188,7 +188,10 @@ public final class HistoryCheck {
   }
 
   private void addQuery(
-      Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries, Copy copy, Mark mark, int partition) {
+      Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queries,
+      ShardReplica copy,
+      Mark mark,
+      int partition) {
     if (isKnown(mark, partition)) {
       queries.computeIfAbsent(queryOf(mark, partition), _ -> new LinkedHashMap<>()).put(copy, mark);
     }
@@ -203,12 +206,12 @@ public final class HistoryCheck {
     return new LogApi.ChecksumsQuery(partition, LogApi.Place.of(mark.positions(), partition));
   }
 
-  private static boolean hasEvents(Copy copy) {
+  private static boolean hasEvents(ShardReplica copy) {
     return Arrays.stream(copy.positions).sum() > 0;
   }
 
   /** They are released together, so that they can share their replay. */
-  private void check(List<Copy> due) {
+  private void check(List<ShardReplica> due) {
     var queries = queriesFor(due);
     isChecking = true;
     compare(
@@ -220,9 +223,9 @@ public final class HistoryCheck {
         });
   }
 
-  private Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queriesFor(List<Copy> due) {
-    Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
-    for (Copy copy : due) {
+  private Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queriesFor(List<ShardReplica> due) {
+    Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queries = new LinkedHashMap<>();
+    for (ShardReplica copy : due) {
       if (copy.isClosed()) {
         continue;
       }
@@ -237,7 +240,7 @@ public final class HistoryCheck {
 
   /** Discards the copies whose marks differ from the log. */
   private void compare(
-      Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries,
+      Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queries,
       BooleanSupplier isWanted,
       Runnable then) {
     int[] open = {queries.size() + 1};
@@ -250,7 +253,9 @@ public final class HistoryCheck {
     queries.forEach((query, marks) ->
         log.checksums(
             query,
-            () -> isWanted.getAsBoolean() && !marks.keySet().stream().allMatch(Copy::isClosed),
+            () ->
+                isWanted.getAsBoolean()
+                    && !marks.keySet().stream().allMatch(ShardReplica::isClosed),
             found -> {
               marks.forEach((copy, mark) -> {
                 if (!matches(mark, query.partition(), found)) {

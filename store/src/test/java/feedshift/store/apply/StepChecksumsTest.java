@@ -8,8 +8,8 @@ import feedshift.core.config.Layout;
 import feedshift.engine.Store;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.Mark;
+import feedshift.store.copies.ShardReplica;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class StepChecksumsTest {
   private final Layout layout =
       new Layout(new ClusterConfig(1, "app", "admin", "secret", 1, 1, 3, 20, 0, 0, List.of()));
   private final Store store = ViewsRig.listStore(new SimWorld(1).host(0));
-  private final Copy copy = new Copy(0, store, new long[2]);
+  private final ShardReplica copy = new ShardReplica(0, store, new long[2]);
 
   @Test
   void oneRangeFromAnEarlierReleaseMarksACopyForGood() {

@@ -9,7 +9,7 @@ import feedshift.liststore.ListStore;
 import feedshift.liststore.Pages;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.views.feeds.ChangedFeeds;
 import feedshift.views.feeds.FeedTables;
 import feedshift.views.feeds.Markers;
@@ -22,7 +22,7 @@ class CompactionPauseTest {
   private static final long MILLIS = 1_000_000;
 
   private final ListStore store = new ListStore(new Pages(new SimWorld(1).host(0), BUDGET, 1));
-  private final Copy copy = new Copy(0, store, new long[2]);
+  private final ShardReplica copy = new ShardReplica(0, store, new long[2]);
   private final CompactionPause pause = new CompactionPause(BUDGET, 0);
   private long now;
   private long filled;

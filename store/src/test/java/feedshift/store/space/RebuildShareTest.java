@@ -6,7 +6,7 @@ import feedshift.core.config.Sharding;
 import feedshift.core.sizing.ListBudget;
 import feedshift.simhost.SimWorld;
 import feedshift.store.apply.ViewsRig;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,9 +52,10 @@ class RebuildShareTest {
 
   private static RebuildShare firstShare(long formerBytes, boolean serves, long viewBytes) {
     SimWorld world = new SimWorld(1);
-    List<Copy> copies =
+    List<ShardReplica> copies =
         IntStream.range(0, SHARDS)
-            .mapToObj(shard -> new Copy(shard, ViewsRig.listStore(world.host(shard)), new long[2]))
+            .mapToObj(shard ->
+                new ShardReplica(shard, ViewsRig.listStore(world.host(shard)), new long[2]))
             .toList();
     copies.forEach(copy -> copy.formerBytes = formerBytes);
     return RebuildShare.of(

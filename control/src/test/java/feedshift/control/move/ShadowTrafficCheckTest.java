@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard cuts over only onto copies that have carried its reads as shadows. */
-class TrialTest {
+class ShadowTrafficCheckTest {
   private final Bench bench = new Bench();
 
   @ParameterizedTest

@@ -1,6 +1,6 @@
 package feedshift.control.verify;
 
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,13 +12,13 @@ import java.util.Map;
  * out of a sick row store, so it does not wait long for a witness. If it goes without one, the row
  * copies are kept for a comparison when they return.
  */
-public final class Handover {
+public final class RollbackCheck {
   private static final long WITNESS_PATIENCE_MILLIS = 10_000;
 
   /** Copies on nodes that never return would stay in the plan for ever. */
   private static final long KEPT_MILLIS = 3_600_000;
 
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
 
   /** By shard, since when no verified row copy has been live and able to digest. */
   private final Map<Integer, Long> trailingSince = new HashMap<>();
@@ -26,7 +26,7 @@ public final class Handover {
   /** The shards for which the operator has chosen the list copy, although it differs. */
   private final BitSet chosen = new BitSet();
 
-  public Handover(Fleet fleet) {
+  public RollbackCheck(StoreNodeTracker fleet) {
     this.fleet = fleet;
   }
 

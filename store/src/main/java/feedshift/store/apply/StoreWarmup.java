@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  * replay loads and compiles that code on no client's time. Its stores are its own, and it uses
  * neither the disk nor the network.
  */
-public final class StepRehearsal {
+public final class StoreWarmup {
   /** The roles that have a part to rehearse. */
   public static final Set<Role> ROLES = Set.of(Role.LOG, Role.LIST, Role.ROW);
 
@@ -78,11 +78,11 @@ public final class StepRehearsal {
 
   private final SplittableRandom random = new SplittableRandom(1);
 
-  private StepRehearsal() {}
+  private StoreWarmup() {}
 
   /** Rehearses a role's part, on the caller's thread. Returns how many feed entries it has read. */
   public static long run(Host host, Role role) {
-    StepRehearsal rehearsal = new StepRehearsal();
+    StoreWarmup rehearsal = new StoreWarmup();
     return switch (role) {
       case LIST -> {
         Pages pages = new Pages(host, BUDGET, 1);

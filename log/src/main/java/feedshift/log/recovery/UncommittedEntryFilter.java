@@ -18,7 +18,7 @@ import java.util.function.LongUnaryOperator;
  * @param marks those of all three replicas' old logs
  * @param checksumAt that of today's home stream, up to a position
  */
-record Succession(
+record UncommittedEntryFilter(
     Partition partition,
     List<Mark> marks,
     List<DcState.Refill> refills,

@@ -1,6 +1,6 @@
 package feedshift.control.move;
 
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.flow.BackgroundPace;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing here is recorded, so a new leader has the copies proven again.
  */
-public final class Trial {
+public final class ShadowTrafficCheck {
   /** Under a heavy load the compiler needs this long at each of three doublings of the share. */
-  private static final int STEP_PERIODS = (int) Brake.periodsIn(2000);
+  private static final int STEP_PERIODS = (int) CutoverGuard.periodsIn(2000);
 
   private static final int RAMP_PERIODS = 3 * STEP_PERIODS;
 
@@ -41,13 +41,13 @@ public final class Trial {
   /** The gateways take this long to hear of the full share. */
   private static final int NOTICE_PERIODS = 2;
 
-  private static final long WINDOW_PERIODS = Brake.periodsIn(1500);
+  private static final long WINDOW_PERIODS = CutoverGuard.periodsIn(1500);
   private static final long PASSING_PERIODS = RAMP_PERIODS + NOTICE_PERIODS - 1 + WINDOW_PERIODS;
-  private static final long PERIODS_TO_RELENT = Brake.periodsIn(12_000);
-  private static final long PERIODS_TO_GIVE_UP = Brake.periodsIn(30_000);
+  private static final long PERIODS_TO_RELENT = CutoverGuard.periodsIn(12_000);
+  private static final long PERIODS_TO_GIVE_UP = CutoverGuard.periodsIn(30_000);
 
   /** Shards that were sent back had passed a trial, so their next one is longer. */
-  private static final long PERIODS_PER_RETREAT = Brake.periodsIn(5000);
+  private static final long PERIODS_PER_RETREAT = CutoverGuard.periodsIn(5000);
 
   private static final double MOST_SLOW_SHARE = 0.1;
 
@@ -86,7 +86,7 @@ public final class Trial {
     }
   }
 
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
   private final Map<Integer, Node> nodes = new HashMap<>();
 
   /** For each shard, for how long its share has been rising or full. */
@@ -99,7 +99,7 @@ public final class Trial {
   private int stepsPerPeriod = 1;
   private boolean areOthersComing;
 
-  public Trial(Fleet fleet, int shards) {
+  public ShadowTrafficCheck(StoreNodeTracker fleet, int shards) {
     this.fleet = fleet;
     loadedPeriods = new int[shards];
     triedPeriods = new int[shards];

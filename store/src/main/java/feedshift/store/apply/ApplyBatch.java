@@ -12,8 +12,8 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Pacer;
 import feedshift.store.copies.CacheBudget;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.Mark;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.fetch.ChangeSource;
 import feedshift.store.fetch.LogClient;
@@ -53,7 +53,7 @@ import org.slf4j.LoggerFactory;
  * Advances copies that stand at the same positions toward a cut: it fetches the range's changes
  * until they are all here or its spool is full, and then builds and appends one run for each copy.
  */
-public final class Step {
+public final class ApplyBatch {
   /**
    * How a step runs.
    *
@@ -77,18 +77,18 @@ public final class Step {
 
   /** What a step needs from the node. Called on the loop. */
   public interface Owner {
-    boolean isPaused(Copy copy);
+    boolean isPaused(ShardReplica copy);
 
     /** The copy's store now holds the positions. */
-    void advanced(Step step, Copy copy, long[] positions, ChangedFeeds changedFeeds);
+    void advanced(ApplyBatch step, ShardReplica copy, long[] positions, ChangedFeeds changedFeeds);
 
-    void failed(Copy copy, RuntimeException failure);
+    void failed(ShardReplica copy, RuntimeException failure);
 
     /** Nothing of the step is running any more. */
-    void ended(Step step);
+    void ended(ApplyBatch step);
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(Step.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ApplyBatch.class);
 
   /** Sorting takes about this many times the bytes of the headers. */
   static final int HEADER_GROWTH = 3;
@@ -104,7 +104,7 @@ public final class Step {
   /** Saved changes stay through their build, unless they take over this part of the free disk. */
   private static final int KEPT_DISK_PART = 8;
 
-  final List<Copy> copies;
+  final List<ShardReplica> copies;
   public final Cut target;
   final Manner manner;
 
@@ -129,7 +129,7 @@ public final class Step {
 
   private final List<BuildProgress> builds = new ArrayList<>();
 
-  private final Set<Copy> stopped = ConcurrentHashMap.newKeySet();
+  private final Set<ShardReplica> stopped = ConcurrentHashMap.newKeySet();
   private volatile boolean isCancelled;
   private Executor contentThreads;
   private long stageBegan;
@@ -150,7 +150,13 @@ public final class Step {
 
   private @Nullable PostsAhead preparing;
 
-  Step(StoreNode node, Owner owner, List<Copy> copies, Cut target, Manner manner, Spool spool) {
+  ApplyBatch(
+      StoreNode node,
+      Owner owner,
+      List<ShardReplica> copies,
+      Cut target,
+      Manner manner,
+      Spool spool) {
     this.node = node;
     host = node.host();
     loop = node.loop();
@@ -238,7 +244,7 @@ public final class Step {
   }
 
   /** A row copy of an empty log has something to save too, or a restart would take it for lost. */
-  private void markIfBlank(Copy copy) {
+  private void markIfBlank(ShardReplica copy) {
     if (copy.store instanceof RowStore rows && rows.position().length == 0) {
       rows.append(MemoryRun.EMPTY, Mark.encode(from, copy.owner, new long[0]));
     }
@@ -332,7 +338,7 @@ public final class Step {
   }
 
   private boolean isAbandoned() {
-    return isCancelled || copies.stream().allMatch(Copy::isClosed);
+    return isCancelled || copies.stream().allMatch(ShardReplica::isClosed);
   }
 
   private Pacer pacer(BooleanSupplier cancelled) {
@@ -615,7 +621,7 @@ public final class Step {
     for (Iterator<Integer> next = unbuilt.iterator();
         next.hasNext() && builds.size() < manner.builders(); ) {
       int index = next.next();
-      Copy copy = copies.get(index);
+      ShardReplica copy = copies.get(index);
       if (!waitsForPosts(index) && (isAbandoned() || manner.room().mayBuild(copy))) {
         next.remove();
         if (!isCancelled && !copy.isClosed() && !owner.isPaused(copy)) {
@@ -633,7 +639,7 @@ public final class Step {
     }
   }
 
-  private void build(@Nullable StepPosts sorted, int index, Copy copy) {
+  private void build(@Nullable StepPosts sorted, int index, ShardReplica copy) {
     double progress = (double) Arrays.stream(reached).sum() / target.events();
     Spool.Shard slices = spool.of(index);
     Executor threads = layout.sharding().holdsFeeds(copy.shard) ? manner.threads() : contentThreads;
@@ -709,7 +715,7 @@ public final class Step {
         });
   }
 
-  private Workspace workspace(Copy copy, Pacer guard) {
+  private Workspace workspace(ShardReplica copy, Pacer guard) {
     Pacer paced = pacer(() -> isCancelled || copy.isClosed() || stopped.contains(copy));
     Pacer both =
         () -> {
@@ -720,7 +726,7 @@ public final class Step {
   }
 
   /** What a build is likely to write. Follows keep their size, and summed counters shrink. */
-  private long expectedBytes(Copy copy, long changeBytes, @Nullable StepPosts sorted) {
+  private long expectedBytes(ShardReplica copy, long changeBytes, @Nullable StepPosts sorted) {
     return sorted != null && node.holdsFeeds(copy.shard)
         ? changeBytes + FeedAdvance.expectedBytes(sorted, layout.sharding()) * 3 / 2
         : changeBytes / 2;

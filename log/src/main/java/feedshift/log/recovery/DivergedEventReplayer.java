@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * and one that crashes just starts over. Entries that the old group went on without follow once the
  * {@link RefillBarrier} is passed, as {@link CutOffEvents}.
  */
-public final class CarryOver {
+public final class DivergedEventReplayer {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration READ_RETRY = Duration.ofSeconds(1);
@@ -44,7 +44,7 @@ public final class CarryOver {
   /** The data center's, or 0 until it serves. */
   private long lineage;
 
-  public CarryOver(
+  public DivergedEventReplayer(
       Partition partition,
       Loop loop,
       List<String> folders,
@@ -114,7 +114,7 @@ public final class CarryOver {
         List.of(),
         marks -> {
           var succession =
-              new Succession(
+              new UncommittedEntryFilter(
                   partition,
                   marks,
                   refills,
@@ -151,7 +151,7 @@ public final class CarryOver {
         });
   }
 
-  private void carry(OldLog old, CurrentLog today, Succession succession) {
+  private void carry(OldLog old, CurrentLog today, UncommittedEntryFilter succession) {
     Runnable again = () -> carry(old, today, succession);
     onDisk(
         old,

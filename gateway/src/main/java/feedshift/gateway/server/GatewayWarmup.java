@@ -41,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * reads, as many as it has lately served, and goes on while its own hot set fills.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // the time limit ends a rehearsal whose socket fails
-final class Rehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+final class GatewayWarmup {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayWarmup.class);
   private static final List<String> READS =
       List.of(
           "/v1/users/%d/feed",
@@ -82,7 +82,7 @@ final class Rehearsal {
   private int calls;
   private int idleCallers;
 
-  private Rehearsal(GatewayNode node, NettyLoop loop, List<HttpConnections> servers) {
+  private GatewayWarmup(GatewayNode node, NettyLoop loop, List<HttpConnections> servers) {
     this.node = node;
     this.loop = loop;
     this.servers = servers;
@@ -94,7 +94,7 @@ final class Rehearsal {
 
   /** Call before anyone can ask the node whether it is ready. */
   static void start(GatewayNode node, NettyLoop loop, List<HttpConnections> servers) {
-    Rehearsal rehearsal = new Rehearsal(node, loop, servers);
+    GatewayWarmup rehearsal = new GatewayWarmup(node, loop, servers);
     node.beginRehearsal(rehearsal.authorization);
     BorrowedReads.lendFrom(node);
     loop.execute(rehearsal.borrowed::start);

@@ -4,8 +4,8 @@ import feedshift.core.api.LogApi.Outcome;
 import feedshift.core.event.EventView;
 import feedshift.log.identity.IdentityIndex;
 import feedshift.log.identity.IdentityIndex.Found;
+import feedshift.log.identity.IdentityMatches;
 import feedshift.log.identity.IdentityTable;
-import feedshift.log.identity.Sightings;
 import feedshift.log.partition.LogEntry;
 import feedshift.log.partition.LogMetrics;
 import feedshift.log.partition.SizedEvents;
@@ -15,20 +15,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the verdicts of one entry's events, and writes the entry. */
-final class Judge {
+final class Deduplicator {
   private final LogMetrics metrics;
   private final IdentityIndex.Reader committed;
   private final List<IdentityTable> inFlight;
   private final LogEntry.Builder entry;
   private final IdentityTable added;
   private final EventView event = new EventView();
-  private final Sightings sightings = new Sightings();
+  private final IdentityMatches sightings = new IdentityMatches();
 
   /**
    * Between them, {@code committed} and {@code inFlight} hold every recent identity of the log
    * before the entry. Old ones come with the events, where they matter.
    */
-  Judge(
+  Deduplicator(
       LogMetrics metrics,
       IdentityIndex.Reader committed,
       List<IdentityTable> inFlight,
@@ -63,7 +63,7 @@ final class Judge {
 
   private Outcome judgeHome(boolean isRestore, long visibleMirrored) {
     if (!sightings.isKnown() || (isRestore && sightings.canBeRestored())) {
-      add(LogEntry.FIRST, Sightings.AT_HOME);
+      add(LogEntry.FIRST, IdentityMatches.AT_HOME);
       return Outcome.SAVED;
     }
     if (sightings.isAtHome()) {
@@ -75,7 +75,7 @@ final class Judge {
     // The link may break before the original can be shown, and this answer promises that it will
     // be.
     if (sightings.mirroredOffset() >= visibleMirrored) {
-      add(sightings.mirroredOffset(), Sightings.AT_HOME);
+      add(sightings.mirroredOffset(), IdentityMatches.AT_HOME);
       metrics.twins.inc();
     }
     return Outcome.DUPLICATE;
@@ -109,7 +109,8 @@ final class Judge {
   }
 
   private void add(long verdict, long where) {
-    added.add(event.actor(), event.id(), sightings.contentHash(), where, Sightings.stampOf(event));
+    added.add(
+        event.actor(), event.id(), sightings.contentHash(), where, IdentityMatches.stampOf(event));
     entry.add(event, verdict);
   }
 }

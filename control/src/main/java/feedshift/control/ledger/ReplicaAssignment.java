@@ -13,22 +13,22 @@ import java.util.stream.Stream;
  *     <em>seated</em>: gateways read from them. Any others are on their way in or out
  * @param target the nodes that should end up seated, in order
  */
-public record Seats(List<Integer> nodes, List<Integer> target) {
+public record ReplicaAssignment(List<Integer> nodes, List<Integer> target) {
   /** Until the first leader has recorded the placement that the cluster starts with. */
-  public static final Seats NONE = new Seats(List.of(), List.of());
+  public static final ReplicaAssignment NONE = new ReplicaAssignment(List.of(), List.of());
 
-  public static Seats at(List<Integer> nodes) {
-    return new Seats(nodes, nodes);
+  public static ReplicaAssignment at(List<Integer> nodes) {
+    return new ReplicaAssignment(nodes, nodes);
   }
 
   /** Where the cluster file puts a shard of the layout's row store. */
-  public static Seats first(Layout layout, Dc dc, int shard) {
+  public static ReplicaAssignment first(Layout layout, Dc dc, int shard) {
     return at(IntStream.of(layout.rowNodes(dc, shard)).boxed().toList());
   }
 
   /** With another target. If that has more seats, nodes that hold nothing yet fill them. */
-  public Seats aimedAt(List<Integer> next) {
-    return new Seats(
+  public ReplicaAssignment aimedAt(List<Integer> next) {
+    return new ReplicaAssignment(
         union(nodes, next).stream().limit(Math.max(nodes.size(), next.size())).toList(), next);
   }
 

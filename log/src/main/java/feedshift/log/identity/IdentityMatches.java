@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArraySet;
  * The saved events that share one event's identity. Reused from event to event. An {@link
  * ImpliedDelete} only borrows its identity, so it conflicts with nothing.
  */
-public final class Sightings {
+public final class IdentityMatches {
   /** Stands in for the mirrored offset of an event that the home stream holds. */
   public static final long AT_HOME = -1;
 

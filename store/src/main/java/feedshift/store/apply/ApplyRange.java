@@ -1,44 +1,45 @@
 package feedshift.store.apply;
 
 import feedshift.core.api.Cut;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.CutHistory;
+import feedshift.store.copies.ShardReplica;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * The copies of one {@link Step}, and where it ends.
+ * The copies of one {@link ApplyBatch}, and where it ends.
  *
  * <p>After a restart each copy stands where it was last saved. The hindmost then goes only as far
  * as the next, and they go on together, so that the node reads each part of the log once.
  *
  * @param end if it joins others, their positions under the target's number, which no reader sees
  */
-record Leg(List<Copy> copies, Cut end, boolean joinsOthers) {
+record ApplyRange(List<ShardReplica> copies, Cut end, boolean joinsOthers) {
   /** The next step for {@code first} or for those behind it, among copies with the same target. */
-  static Leg next(Copy first, List<Copy> alike, Cut target) {
+  static ApplyRange next(ShardReplica first, List<ShardReplica> alike, Cut target) {
     // A copy that is far behind, as in a backfill, must not keep the others waiting.
     long nearby = events(first) - events(first) / 8;
-    List<Copy> saved =
+    List<ShardReplica> saved =
         first.isLive || events(first) == 0
             ? List.of(first)
             : alike.stream()
                 .filter(copy -> events(copy) >= nearby)
-                .sorted(Comparator.comparingLong(Leg::events))
+                .sorted(Comparator.comparingLong(ApplyRange::events))
                 .toList();
     long[] from = saved.getFirst().positions;
-    List<Copy> group = alike.stream().filter(copy -> Arrays.equals(copy.positions, from)).toList();
-    for (Copy ahead : saved) {
+    List<ShardReplica> group =
+        alike.stream().filter(copy -> Arrays.equals(copy.positions, from)).toList();
+    for (ShardReplica ahead : saved) {
       Cut meeting = new Cut(target.number(), ahead.positions, target.epochs());
       if (!group.contains(ahead) && CutHistory.holds(meeting, from)) {
-        return new Leg(group, meeting, true);
+        return new ApplyRange(group, meeting, true);
       }
     }
-    return new Leg(group, target, false);
+    return new ApplyRange(group, target, false);
   }
 
-  private static long events(Copy copy) {
+  private static long events(ShardReplica copy) {
     return Arrays.stream(copy.positions).sum();
   }
 }

@@ -1,7 +1,7 @@
 package feedshift.control.move;
 
 import feedshift.control.flow.BackgroundPace;
-import feedshift.control.ledger.Probation;
+import feedshift.control.ledger.BakePeriod;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
@@ -14,10 +14,10 @@ import java.util.stream.IntStream;
 /**
  * Guards readers against a cutover that goes badly. It sends the shards back while the row store
  * harms pages, and it stops the cutovers until the operator acts: when a verification fails, when
- * the row copies keep failing their {@link Trial}, or at the third retreat. A stop is recorded in
- * the shards' wishes and the rest in a {@link Probation}, so both outlast the leader.
+ * the row copies keep failing their {@link ShadowTrafficCheck}, or at the third retreat. A stop is
+ * recorded in the shards' wishes and the rest in a {@link BakePeriod}, so both outlast the leader.
  */
-public final class Brake {
+public final class CutoverGuard {
   /**
    * What else could explain slow calls in a period.
    *
@@ -39,14 +39,14 @@ public final class Brake {
   private int failedTries;
   private boolean hasRetreated;
 
-  public Brake(Probation recorded) {
+  public CutoverGuard(BakePeriod recorded) {
     probationLeft = recorded.isOn() ? PROBATION_PERIODS : 0;
     failedTries = recorded.failedTries();
     hasRetreated = recorded.hasRetreated();
   }
 
-  public Probation probation() {
-    return new Probation(probationLeft > 0, failedTries, hasRetreated);
+  public BakePeriod probation() {
+    return new BakePeriod(probationLeft > 0, failedTries, hasRetreated);
   }
 
   static long periodsIn(long millis) {

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * What control and the other data center know of a partition's home stream. If two replicas lose
  * saved events, the log contradicts them, and must not hand out those offsets again. Thread-safe.
  */
-public final class Witnesses {
-  private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+public final class ExternalHighWatermarks {
+  private static final Logger LOG = LoggerFactory.getLogger(ExternalHighWatermarks.class);
   private static final String DIVERGED =
       "the other data center holds other events at the same offsets, so this log has lost saved events";
   static final String ABANDONED =
@@ -32,7 +32,7 @@ public final class Witnesses {
 
   private volatile boolean hasHeardControl;
 
-  public Witnesses(Partition partition) {
+  public ExternalHighWatermarks(Partition partition) {
     this.partition = partition;
   }
 

@@ -7,13 +7,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * write's size opens another quarter of it, so larger writes cannot shut smaller ones out.
  * Thread-safe.
  */
-public final class Overdraft {
+public final class SmallWriteReserve {
   private static final int LARGEST_BYTES = 1 << 20;
 
   private final long quarter;
   private final AtomicLong used = new AtomicLong();
 
-  Overdraft(long limit) {
+  SmallWriteReserve(long limit) {
     quarter = limit / 4;
   }
 

@@ -25,15 +25,15 @@ import org.slf4j.LoggerFactory;
  * <em>proven</em> once its peers have accepted its log, its index fits that log, and the log is of
  * the lineage that control names. The questions are safe on any thread.
  */
-public final class Provenance {
-  private static final Logger LOG = LoggerFactory.getLogger(Provenance.class);
+public final class ReplicaValidator {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaValidator.class);
   private static final Duration TIMEOUT = Duration.ofMillis(500);
 
   private final Partition partition;
   private final Loop loop;
   private final Supplier<ReplicatedLog> log;
   private final RecentEntries recent;
-  private final Witnesses witnesses;
+  private final ExternalHighWatermarks witnesses;
   private final IndexCheck indexCheck;
   private final DcWatch watch;
   private final MirrorCheck mirrorCheck;
@@ -51,12 +51,12 @@ public final class Provenance {
   private boolean isShort;
   private boolean hasComplained;
 
-  public Provenance(
+  public ReplicaValidator(
       Partition partition,
       Loop loop,
       Supplier<ReplicatedLog> log,
       RecentEntries recent,
-      Witnesses witnesses,
+      ExternalHighWatermarks witnesses,
       IndexCheck indexCheck,
       StopMark stopMark) {
     this.stopMark = stopMark;
@@ -172,7 +172,7 @@ public final class Provenance {
       peerLineage = state.peerLineage();
     }
     if (stopMark.showsFork(state)) {
-      witnesses.diverge(Witnesses.ABANDONED);
+      witnesses.diverge(ExternalHighWatermarks.ABANDONED);
     } else {
       hasBeenLinked = hasBeenLinked || state.isLinked();
     }

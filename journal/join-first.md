@@ -19,7 +19,7 @@ No stored format changed. A restart in between skips again.
 | 150 MB | 14.8 s | 2.2 s | 15.0 s | 5.4 s | 145 MB | 0 MB |
 | 500 MB | 26.4 s | 1.9 s | 26.6 s | 6.9 s | 498 MB | 8 MB |
 
-These are single runs of `faults/emptied_log_node_copies_its_past_before_it_joins.py BIN 50 150 500`, on three cores of a busy machine, with a folder as the archive and no traffic. They count from the node's first log line.
+These are single runs of `faults/archive/emptied_log_node_copies_its_past_before_it_joins.py BIN 50 150 500`, on three cores of a busy machine, with a folder as the archive and no traffic. They count from the node's first log line.
 The events are edits of 1 KB, so the index has little to do for each byte.
 
 ## What was left out

@@ -29,10 +29,10 @@ One case is left, and the manual states it. If a lone side's disks and its file 
 
 ## What was run
 
-`faults/second_data_center_joins.py` joins three nodes to three under writes: 1,975 events were counted on both sides, and no call failed. Its calls try the second gateway while one restarts.
+`faults/refill/second_data_center_joins.py` joins three nodes to three under writes: 1,975 events were counted on both sides, and no call failed. Its calls try the second gateway while one restarts.
 Afterwards the east served neither from its earlier file, nor from one with the west deleted. The simulation does not draw a join, and none ran with an archive or after a second move.
 
 ## A regression
 
 `abandon` made "alone" follow the live cluster file. A running gateway then waited for a west that it never sampled, so step 2 of a join stopped all of the east's reads.
-I had not run the join again after that change, and an independent tester found it. A gateway now goes by the file that it started with. `faults/joined_cluster_file_stops_the_lone_sides_reads.py` shows it.
+I had not run the join again after that change, and an independent tester found it. A gateway now goes by the file that it started with. `faults/operations/joined_cluster_file_stops_the_lone_sides_reads.py` shows it.

@@ -59,4 +59,4 @@ Each had both data centers on four cores of a busy machine, so its latencies say
 | --- | --- |
 | `bench --scale small --shape social` | 468,248 events and a move; none wrong of 211,841 answers, and no failed call |
 | `chaos --views --minutes 2 --rate 150` | six faults; none wrong of 41,141 answers |
-| `faults/views_are_built_while_nodes_die.py`, from 0.6.1 | both views were built under writes, a move and four kills; none wrong of 699 answers, and all lists right |
+| `faults/views/views_are_built_while_nodes_die.py`, from 0.6.1 | both views were built under writes, a move and four kills; none wrong of 699 answers, and all lists right |

@@ -107,7 +107,7 @@ What remains:
   would have come back to a replay of everything. The wait is now 5 s, and runs only while control answers.
 - **Only a live copy lends.** After a restart of a whole data center every sibling is catching up, so an emptied node would have replayed. Saved files need no live copy.
 - **A tie frees every borrowed copy.** That could remove the only copy on one side of the tie, and let the other side pass alone. Only copies that add no vote are freed.
-- **Asking twice a second while the files do not fit,** with one warning. `faults/row_node_waits_on_after_its_disk_has_room.py` saw no further tries. The wait now doubles and is logged, as a replay's is, and ends as soon as the files would fit.
+- **Asking twice a second while the files do not fit,** with one warning. `faults/stores/row_node_waits_on_after_its_disk_has_room.py` saw no further tries. The wait now doubles and is logged, as a replay's is, and ends as soon as the files would fit.
 
 ### Measured
 

@@ -32,7 +32,7 @@ Both are used. The gateway's word reaches every client with its next answer, and
 A well gateway sends nothing. My first rule wanted two thirds of the peers to be half as late. With three of six starved, none had enough such peers, so all three stayed. Now all sort themselves by the same figures.
 My second rule also wanted twice the peers' median for staying away. On four crowded cores, a gateway that was frozen for 70% of the time then served 27 and 31 pages in 10 s, of about 1,100. It now needs that margin only to leave.
 
-`faults/starved_gateway_keeps_its_traffic.py` has real processes behind the shipped HAProxy file. The frozen gateway stood aside after 0.3 s, served no page in 10 s, and had reads again 1.0 s after its last freeze. None of 3,091 calls failed.
+`faults/proxies/starved_gateway_keeps_its_traffic.py` has real processes behind the shipped HAProxy file. The frozen gateway stood aside after 0.3 s, served no page in 10 s, and had reads again 1.0 s after its last freeze. None of 3,091 calls failed.
 That run had the four cores to itself. The two before it shared them with the simulation's tests, and in the first, 68 calls failed. I had not kept their answers. I then made HAProxy's last resort bear a slow check, and none failed again.
 
 A gateway that is filling its hot set counts as 25% late, so the same rule takes it out after a restart, and leaves all in after a restart of all.

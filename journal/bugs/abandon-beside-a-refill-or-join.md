@@ -23,4 +23,4 @@ It costs one more control record in each refill. No format changes.
 
 ## Test
 
-`PairingTest`, `AbandonedSideTest.itCallsOffARefillThatStandsStill`, `faults/abandon_is_undone_by_a_refill_that_stands_still.py` and `faults/unfinished_join_cannot_be_abandoned.py`.
+`PairingTest`, `AbandonedSideTest.itCallsOffARefillThatStandsStill`, `faults/refill/abandon_is_undone_by_a_refill_that_stands_still.py` and `faults/refill/unfinished_join_cannot_be_abandoned.py`.

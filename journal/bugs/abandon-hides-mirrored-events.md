@@ -30,6 +30,6 @@ Even parts would be safe only if the lost side had never shown those events. The
 
 ## Test
 
-`AbandonedSideTest.whatWasMirroredIsShownAndExportedFromTheFirstMoment` and `faults/abandon_hides_events_that_were_mirrored.py`.
+`AbandonedSideTest.whatWasMirroredIsShownAndExportedFromTheFirstMoment` and `faults/refill/abandon_hides_events_that_were_mirrored.py`.
 `SurvivorTest.aLeaderThatTakesOverInMidAbandonHidesNothingThatWasMirrored` has the change of leader.
 `CutPlannerTest.anAbandonedSidesEventsOfNoCutEnterInBoundedSteps` shows the one large cut, and is expected to fail.

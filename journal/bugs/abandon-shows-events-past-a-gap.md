@@ -49,4 +49,4 @@ So the missing events count as lost with their data center, and the rest keep ea
 
 ## Test
 
-`faults/abandon_shows_events_out_of_their_order.py` and `CutPlannerTest.anAbandonedSidesEventWaitsForAnEarlierOne`, which are expected to fail.
+`faults/refill/abandon_shows_events_out_of_their_order.py` and `CutPlannerTest.anAbandonedSidesEventWaitsForAnEarlierOne`, which are expected to fail.

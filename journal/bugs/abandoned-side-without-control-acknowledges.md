@@ -27,5 +27,5 @@ A side that hears nothing at all sees exactly what it sees in a partition, in wh
 
 ## Test
 
-`AbandonedSideTest.itAcknowledgesNothingThoughItsControlHearsNothing` and `faults/abandoned_side_without_control_goes_on_acknowledging.py`.
+`AbandonedSideTest.itAcknowledgesNothingThoughItsControlHearsNothing` and `faults/refill/abandoned_side_without_control_goes_on_acknowledging.py`.
 `LeftBehindTest.oneLinkBetweenAnyTwoNodesStopsAnAbandonedSide` has the single links, and a write from the time of silence that the refill brings back.

@@ -18,4 +18,4 @@ It chooses the newest one of the node's own side. So does `reshard`, when it cou
 
 ## Test
 
-`RowStoreChangesTest.aRowNodeJoinsTheStoreThatItsOwnDataCenterUses`, and `faults/added_row_node_goes_to_the_other_sides_row_store.py`.
+`RowStoreChangesTest.aRowNodeJoinsTheStoreThatItsOwnDataCenterUses`, and `faults/reshard/added_row_node_goes_to_the_other_sides_row_store.py`.

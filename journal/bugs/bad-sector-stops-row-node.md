@@ -18,4 +18,4 @@ A failed read of a row file's ends, or of any small file such as a manifest, is 
 
 ## Test
 
-`RowStorageTest.aShardWithABadSectorStartsEmpty` fails on 0.4.0, for the manifest and for a row file. `faults/bad_sector_stops_row_node.py` passes.
+`RowStorageTest.aShardWithABadSectorStartsEmpty` fails on 0.4.0, for the manifest and for a row file. `faults/stores/bad_sector_stops_row_node.py` passes.

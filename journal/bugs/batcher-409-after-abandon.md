@@ -18,4 +18,4 @@ A chain that waits for an abandoned side is lost. The change is in the gateway, 
 
 ## Test
 
-`JoinedSessionsTest` and `faults/batchers_user_gets_409_after_every_write_once_a_side_is_abandoned.py`.
+`JoinedSessionsTest` and `faults/clients/batchers_user_gets_409_after_every_write_once_a_side_is_abandoned.py`.

@@ -18,4 +18,4 @@ Such a chain is left `open`, and the write begins another.
 
 ## Test
 
-`JoinedSessionsTest.aChainIsNotContinuedUntilItIsKnownWhatARestartKept` fails without it. `faults/batcher_hands_a_loss_to_new_users.py` shows it on real processes.
+`JoinedSessionsTest.aChainIsNotContinuedUntilItIsKnownWhatARestartKept` fails without it. `faults/clients/batcher_hands_a_loss_to_new_users.py` shows it on real processes.

@@ -41,4 +41,4 @@ A user who has heard owes that chain nothing more. If a later restore goes furth
 ## Test
 
 `BatcherTokensTest.aLossOutlastsAnyNumberOfLaterOnes` and `aRefusalForOneLossDoesNotEndALaterOne` fail on 8ff1d4cd. `LostWritesTest` holds 500 random histories against a model, and passes each bound.
-The client no longer reads a clock here, so the minute itself is left to `faults/batcher_hides_a_loss_after_a_minute.py`.
+The client no longer reads a clock here, so the minute itself is left to `faults/clients/batcher_hides_a_loss_after_a_minute.py`.

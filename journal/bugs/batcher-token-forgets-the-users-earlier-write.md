@@ -30,4 +30,4 @@ At first an answer without `Feedshift-Chains` counted as having continued the fi
 
 ## Test
 
-The client's `BatcherTokensTest` and the gateway's `JoinedSessionsTest` fail on 7803ca8. `faults/batcher_token_forgets_the_users_earlier_write.py` and `faults/batcher_tokens_stay_spoiled.py` pass.
+The client's `BatcherTokensTest` and the gateway's `JoinedSessionsTest` fail on 7803ca8. `faults/clients/batcher_token_forgets_the_users_earlier_write.py` and `faults/clients/batcher_tokens_stay_spoiled.py` pass.

@@ -18,4 +18,4 @@ Each batch got a new session, which was [too little](batcher-token-forgets-the-u
 
 ## Test
 
-The client's `SessionsTest.aBatchTakesOverNothingFromEarlierOnes` fails on 199fe28. `faults/batcher_tokens_stay_spoiled.py` passes.
+The client's `SessionsTest.aBatchTakesOverNothingFromEarlierOnes` fails on 199fe28. `faults/clients/batcher_tokens_stay_spoiled.py` passes.

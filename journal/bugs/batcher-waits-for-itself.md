@@ -18,4 +18,4 @@ Neither call waits on the batcher's own thread. A callback may also add while an
 
 ## Test
 
-The client's `SessionsTest.aCallbackMayAddToAFullBatcherAndCloseIt` times out on 199fe28. `faults/batcher_waits_for_itself.py` passes.
+The client's `SessionsTest.aCallbackMayAddToAFullBatcherAndCloseIt` times out on 199fe28. `faults/clients/batcher_waits_for_itself.py` passes.

@@ -21,4 +21,4 @@ None was tried. The room should be counted in work, and not in events. Taking it
 
 ## Test
 
-`faults/batchers_backfill_in_a_partition_fails_reads_abroad.py`.
+`faults/overload/batchers_backfill_in_a_partition_fails_reads_abroad.py`.

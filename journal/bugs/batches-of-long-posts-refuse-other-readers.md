@@ -20,4 +20,4 @@ A guess from the posts at hand was not taken, since a few long posts on top woul
 
 ## Test
 
-`ReadLimitsTest.batchesOfLongPostsLeaveTheReserveToSmallReads`, and `faults/batches_of_long_posts_refuse_other_readers.py`.
+`ReadLimitsTest.batchesOfLongPostsLeaveTheReserveToSmallReads`, and `faults/overload/batches_of_long_posts_refuse_other_readers.py`.

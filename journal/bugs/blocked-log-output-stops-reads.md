@@ -20,4 +20,4 @@ Cost: a node that is killed can lose its last lines.
 
 ## Test
 
-`LogOutputTest`, which times out without the queue. `faults/blocked_log_output_stops_reads.py` passes.
+`LogOutputTest`, which times out without the queue. `faults/operations/blocked_log_output_stops_reads.py` passes.

@@ -27,4 +27,4 @@ If all three checkpoints are really damaged, the side needs a refill. Since 0.9.
 
 ## Test
 
-`ControlRoleTest.wholeGroupRestartsThroughABriefReadError` and `faults/brief_read_error_at_a_start_keeps_a_side_down.py` fail on 0.6.0. `aPeerMakesUpForAFileThatStaysUnreadable` covers an error that lasts.
+`ControlRoleTest.wholeGroupRestartsThroughABriefReadError` and `faults/replicas/brief_read_error_at_a_start_keeps_a_side_down.py` fail on 0.6.0. `aPeerMakesUpForAFileThatStaysUnreadable` covers an error that lasts.

@@ -26,6 +26,6 @@ Control's checkpoint and the ballots had [the same flaw](brief-read-error-at-a-s
 
 ## Test
 
-`ReadErrorsTest` and `faults/brief_read_error_erases_post_directories.py`.
+`ReadErrorsTest` and `faults/stores/brief_read_error_erases_post_directories.py`.
 
 `OldIdentitiesTest.aLeaderThatCannotReadItsOldIdentitiesRebuildsThem` expected the rebuild at the first error, which was this bug. It still expects the same answers at the same moments. It now expects no rebuild then, one 11 s later, and the same answers after it.

@@ -25,4 +25,4 @@ Log nodes had [the same bug](brief-read-error-erases-post-directories.md).
 
 ## Test
 
-`RowStorageTest.aShardOutlastsABriefReadError` and `aShardOutlastsALongErrorOfTheWholeDisk`, and `faults/brief_read_error_erases_row_copies.py`.
+`RowStorageTest.aShardOutlastsABriefReadError` and `aShardOutlastsALongErrorOfTheWholeDisk`, and `faults/stores/brief_read_error_erases_row_copies.py`.

@@ -18,4 +18,4 @@ The node takes the lowest `memory.max` and `memory.high` from its group up to th
 
 ## Test
 
-`CgroupMemoryTest` covers the new reader, which 0.4.0 lacks. `faults/cache_ignores_slice_limit.py` fails on 0.4.0, and passes.
+`CgroupMemoryTest` covers the new reader, which 0.4.0 lacks. `faults/operations/cache_ignores_slice_limit.py` fails on 0.4.0, and passes.

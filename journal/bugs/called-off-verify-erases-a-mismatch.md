@@ -19,4 +19,4 @@ A shard that kept its mismatch through `rollback` and `start` also stopped no cu
 
 ## Test
 
-`MismatchTest.aVerificationThatIsCalledOffLeavesIt` and `aShardThatFailsAgainStopsTheCutoversAgain`, which fail on 199fe28, and a case in `WaitTest`. `faults/called_off_verify_erases_a_mismatch.py` passes.
+`MismatchTest.aVerificationThatIsCalledOffLeavesIt` and `aShardThatFailsAgainStopsTheCutoversAgain`, which fail on 199fe28, and a case in `WaitTest`. `faults/verification/called_off_verify_erases_a_mismatch.py` passes.

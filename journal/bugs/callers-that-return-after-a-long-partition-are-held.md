@@ -19,4 +19,4 @@ After a long partition each caller has the higher of its rates from before it an
 
 ## Test
 
-`LiveBatchesTest.norCallersThatWereAwayInIt` fails without the fix. `faults/callers_that_return_after_a_long_partition_are_held.py` showed the bug.
+`LiveBatchesTest.norCallersThatWereAwayInIt` fails without the fix. `faults/overload/callers_that_return_after_a_long_partition_are_held.py` showed the bug.

@@ -20,4 +20,4 @@ A first try moved the run at the share itself. That would add a sync to live ste
 
 ## Test
 
-`BoundedMemoryTest.aRunThatWasExpectedToBeSmallMovesToAFileWhenItIsNot` fails on 0.4.0. `faults/canary_move_ends_row_nodes.py` passes.
+`BoundedMemoryTest.aRunThatWasExpectedToBeSmallMovesToAFileWhenItIsNot` fails on 0.4.0. `faults/move/canary_move_ends_row_nodes.py` passes.

@@ -18,4 +18,4 @@ Growth from the other side's events now takes the room that was kept for them. `
 
 ## Test
 
-`faults/catch_up_counts_list_room_twice.py`.
+`faults/stores/catch_up_counts_list_room_twice.py`.

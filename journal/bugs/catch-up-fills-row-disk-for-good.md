@@ -18,4 +18,4 @@ Each step forgets the versions between the last cut and the newest. A copy betwe
 
 ## Test
 
-`BoundedMemoryTest.versionsThatNobodyReadsKeepNoRunsWhileAnOlderOneStays` fails on 0.4.0 without the new call. `faults/catch_up_fills_row_disk_for_good.py` passes.
+`BoundedMemoryTest.versionsThatNobodyReadsKeepNoRunsWhileAnOlderOneStays` fails on 0.4.0 without the new call. `faults/stores/catch_up_fills_row_disk_for_good.py` passes.

@@ -27,4 +27,4 @@ Each risks more for all readers than the bug does for a few.
 
 ## Test
 
-`ChosenMarksTest.aChainWithoutASaltGetsOneAlthoughItHasMarks` and `faults/chain_from_before_the_upgrade_never_gets_a_salt.py`. Both are expected to fail.
+`ChosenMarksTest.aChainWithoutASaltGetsOneAlthoughItHasMarks` and `faults/reads/chain_from_before_the_upgrade_never_gets_a_salt.py`. Both are expected to fail.

@@ -41,4 +41,4 @@ The directory and the catalog of old identities are now at version 2, and a fold
 
 `ChosenIdsTest`, whose two large cases run out of time on 18468e4a. Its `chosenPostsGetCellsOfTheirOwnAndEarlierOnesKeepTheirs` fails without the secret, and so does `OldIdentitiesTest.idsThatShareAPublicHashAndATimeStayApart`. `SecretHashTest` covers the hash of the tables in memory.
 `ChosenIdsTest.chosenLikesGetCellsOfTheirOwn` shows what is left, and is expected to fail.
-`faults/one_follow_of_an_author_with_colliding_posts_stops_a_side.py` and `faults/one_users_colliding_likes_stall_all_stores.py` pass.
+`faults/stores/one_follow_of_an_author_with_colliding_posts_stops_a_side.py` and `faults/stores/one_users_colliding_likes_stall_all_stores.py` pass.

@@ -22,4 +22,4 @@ The cost is a second hash of each cell of a switch's state, and a last field in 
 
 ## Test
 
-`ChosenIdsTest.controlOfEachReleaseGetsTheDigestInItsOwnForm`, `faults/colliding_likes_stop_reads_in_the_upgrade.py` and `faults/upgrade_cannot_go_on_after_a_list_node_has_barred_the_old_rows.py`.
+`ChosenIdsTest.controlOfEachReleaseGetsTheDigestInItsOwnForm`, `faults/stores/colliding_likes_stop_reads_in_the_upgrade.py` and `faults/verification/upgrade_cannot_go_on_after_a_list_node_has_barred_the_old_rows.py`.

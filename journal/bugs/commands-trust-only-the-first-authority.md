@@ -18,4 +18,4 @@ It reads them all. When an operator's own certificate ends, the messages no long
 
 ## Test
 
-`CertificatesTest`, and `faults/commands_trust_only_the_first_authority.py`, which failed before and passes.
+`CertificatesTest`, and `faults/operations/commands_trust_only_the_first_authority.py`, which failed before and passes.

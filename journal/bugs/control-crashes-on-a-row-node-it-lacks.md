@@ -18,4 +18,4 @@ It counts one core for a node that the file lacks. The name of the node that hol
 
 ## Test
 
-`ForecastTest.aLeaderWhoseClusterFileLacksARowNodeStillPlans`, which throws on 199fe28. `faults/control_crashes_on_a_row_node_it_lacks.py` passes.
+`ForecastTest.aLeaderWhoseClusterFileLacksARowNodeStillPlans`, which throws on 199fe28. `faults/operations/control_crashes_on_a_row_node_it_lacks.py` passes.

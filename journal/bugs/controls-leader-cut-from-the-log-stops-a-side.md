@@ -20,4 +20,4 @@ A forwarded call takes one more hop. No message has changed. A leader of 0.9.0 r
 
 ## Test
 
-`PartialOutageTest` has a case for the reports and one for the commands. The script is `faults/controls_leader_cut_from_the_log_stops_a_side.py`.
+`PartialOutageTest` has a case for the reports and one for the commands. The script is `faults/links/controls_leader_cut_from_the_log_stops_a_side.py`.

@@ -30,7 +30,7 @@ What a copy applies between that last cut and the cutover is still not compared,
 
 ## Test
 
-`FinalChecksTest`, of which 8 cases fail on 199fe28. `faults/copy_goes_wrong_before_its_cutover.py` passes, and on 199fe28 gets 40 wrong pages of 40.
+`FinalChecksTest`, of which 8 cases fail on 199fe28. `faults/verification/copy_goes_wrong_before_its_cutover.py` passes, and on 199fe28 gets 40 wrong pages of 40.
 
 Five tests asserted the single, early digest, and were changed to today's rule with no wider bounds:
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A run of `faults/deletes_kill_list_nodes.py` on a store that was 99% full, by the model that was fixing the stores.
+A run of `faults/stores/deletes_kill_list_nodes.py` on a store that was 99% full, by the model that was fixing the stores.
 
 ## How it showed
 

@@ -18,4 +18,4 @@ The mark goes whenever the opened store is empty. That alone barred a lone copy 
 
 ## Test
 
-`RowStorageTest.aShardThatLostItsManifestIsNoLongerVerified` fails on 0.4.0. `faults/copy_without_manifest_serves_unverified.py` passes.
+`RowStorageTest.aShardThatLostItsManifestIsNoLongerVerified` fails on 0.4.0. `faults/stores/copy_without_manifest_serves_unverified.py` passes.

@@ -18,4 +18,4 @@ Feeds take turns in a store's queues. A full queue refuses the last read of the 
 
 ## Test
 
-`LongReadsTest.oneFeedsReadersLeaveRoomAndTurnsForOthers` fails without the fix. `faults/costly_reader_fails_others.py` passes.
+`LongReadsTest.oneFeedsReadersLeaveRoomAndTurnsForOthers` fails without the fix. `faults/overload/costly_reader_fails_others.py` passes.

@@ -18,4 +18,4 @@ After two such answers for a chunk, a node asks the log itself. Answers do not c
 
 ## Test
 
-`RelaysTest.aNodeThatIsCutOffFromTheLogHoldsNobodyUp`. On 199fe28 it never ends. `faults/cut_off_relay_stalls_the_move.py` passes.
+`RelaysTest.aNodeThatIsCutOffFromTheLogHoldsNobodyUp`. On 199fe28 it never ends. `faults/move/cut_off_relay_stalls_the_move.py` passes.

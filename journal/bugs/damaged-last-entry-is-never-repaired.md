@@ -27,5 +27,5 @@ Refusing all such gaps would keep a partition down after the damage of one disk 
 
 ## Test
 
-`DiskFaultsTest.aRestartedLeaderMendsALastEntryThatItDoesNotKnowAsCommitted` and `faults/damaged_last_entry_is_never_repaired.py`.
+`DiskFaultsTest.aRestartedLeaderMendsALastEntryThatItDoesNotKnowAsCommitted` and `faults/replicas/damaged_last_entry_is_never_repaired.py`.
 `DiskFaultsTest.lastRecordsOfSeveralTermsThatAreDestroyedWholeAreMended` has the change of term. `RemainsTest` has the stale entries, and its open case is expected to fail.

@@ -22,4 +22,4 @@ The view serves from the list store with no comparison until a witness returns, 
 
 ## Test
 
-`ServingListCopyTest.aNewViewDoesNotWaitForWitnesses` and the two tests after it, and `faults/view_waits_for_dead_row_nodes_after_a_rollback.py`.
+`ServingListCopyTest.aNewViewDoesNotWaitForWitnesses` and the two tests after it, and `faults/views/view_waits_for_dead_row_nodes_after_a_rollback.py`.

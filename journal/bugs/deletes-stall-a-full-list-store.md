@@ -6,7 +6,7 @@ The known issues of 0.4.0.
 
 ## How it showed
 
-With the store 99% full, an import deletes a quarter of its posts, each with 150 followers. The list node stalled for about 3 s, and one to four of 1,500 reads got 503 after 2 s. It did so in every run. At 70% full, as `faults/deletes_kill_list_nodes.py` has it, no read fails.
+With the store 99% full, an import deletes a quarter of its posts, each with 150 followers. The list node stalled for about 3 s, and one to four of 1,500 reads got 503 after 2 s. It did so in every run. At 70% full, as `faults/stores/deletes_kill_list_nodes.py` has it, no read fails.
 
 ## Cause
 
@@ -41,7 +41,7 @@ The runs for 0.5.0 also led to [a crash in the same state](copy-held-back-after-
 ## Test
 
 `LastPagesTest`, whose cases fail on 0.5.0, and `CompactionPauseTest`, for a class that 0.5.0 lacks. A burst of deletes in the simulation failed no read on 0.5.0 either, so it was not kept.
-`faults/deletes_stall_a_full_list_store.py` fails on 0.5.0 and passes now.
+`faults/stores/deletes_stall_a_full_list_store.py` fails on 0.5.0 and passes now.
 
 ## It came back
 

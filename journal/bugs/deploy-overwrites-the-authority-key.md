@@ -18,4 +18,4 @@ It looks for all three files. `tokens add --client-file` and `tokens hash` had t
 
 ## Test
 
-`OperationsTest.noCommandReplacesAKeyOrTokensUnasked`, in which the old commands exit with 0. `faults/deploy_overwrites_the_authority_key.py` passes.
+`OperationsTest.noCommandReplacesAKeyOrTokensUnasked`, in which the old commands exit with 0. `faults/security/deploy_overwrites_the_authority_key.py` passes.

@@ -22,4 +22,4 @@ A post's second key among the facts is changed if it would equal the first. A co
 
 ## Test
 
-The two small cases of `ChosenIdsTest`, which fail on 18468e4a. `faults/two_likes_stop_a_resharded_data_center.py` passes.
+The two small cases of `ChosenIdsTest`, which fail on 18468e4a. `faults/reshard/two_likes_stop_a_resharded_data_center.py` passes.

@@ -18,4 +18,4 @@ It keeps every verified copy until the newcomers are seated.
 
 ## Test
 
-`SplitClusterTest.aDrainThatEndsATeam...` drains each content node in turn. A first version drained only one, and passed without the fix. Three of the six fail on 199fe28. `faults/drain_frees_a_sound_copy_first.py` passes.
+`SplitClusterTest.aDrainThatEndsATeam...` drains each content node in turn. A first version drained only one, and passed without the fix. Three of the six fail on 199fe28. `faults/stores/drain_frees_a_sound_copy_first.py` passes.

@@ -18,4 +18,4 @@ A node with an empty folder refuses `--new-cluster` if a founder of its data cen
 
 ## Test
 
-`NodeCommandTest`, and `faults/file_with_a_drained_log_node_starts_no_cluster.py`.
+`NodeCommandTest`, and `faults/operations/file_with_a_drained_log_node_starts_no_cluster.py`.

@@ -18,4 +18,4 @@ A second move waited for disk, and the operator gave its target up by draining t
 
 ## Test
 
-`SecondMoveTest.aTargetThatIsDrainedWhileItsMoveWaitsGetsNoCopies`, and `faults/drained_target_takes_over.py`.
+`SecondMoveTest.aTargetThatIsDrainedWhileItsMoveWaitsGetsNoCopies`, and `faults/reshard/drained_target_takes_over.py`.

@@ -27,4 +27,4 @@ An old row copy is trimmed only where a merge or another edit rewrites a post's 
 ## Test
 
 `TrimmedPostTest`. Without the trimming, `anEditedPostKeepsLittleOfItsFirstText` fails. The other cases hold the digest to the old one for every length up to 2,500 bytes.
-`faults/edited_post_keeps_its_old_text.py` passes.
+`faults/erasure/edited_post_keeps_its_old_text.py` passes.

@@ -48,4 +48,4 @@ The first version of the test starved only the background threads, and passed wi
 
 ## Test
 
-All three tests of `SlowIndexTest` fail without the fix. `faults/emptied_log_node_ends_while_it_copies.py` failed on 0.6.1 with `OutOfMemoryError`, and passes now. Each ran once.
+All three tests of `SlowIndexTest` fail without the fix. `faults/replicas/emptied_log_node_ends_while_it_copies.py` failed on 0.6.1 with `OutOfMemoryError`, and passes now. Each ran once.

@@ -18,4 +18,4 @@ A page with no entries is never large.
 
 ## Test
 
-`ReadLimitsTest.anEmptyPageHasItsBodyHoweverLargeTheViewersWritesAre` fails on 199fe28. `faults/empty_page_has_no_body.py` passes.
+`ReadLimitsTest.anEmptyPageHasItsBodyHoweverLargeTheViewersWritesAre` fails on 199fe28. `faults/reads/empty_page_has_no_body.py` passes.

@@ -20,6 +20,6 @@ Cost: a refill's source whose control restarts as a whole needs `vouch`. `refill
 
 ## Test
 
-`PutBackTest.aPeerThatIsEmptyVouchesForNothing`, which fails for a new and a refilling peer on 199fe28. `faults/empty_peer_vouches_for_old_disks.py` passes.
+`PutBackTest.aPeerThatIsEmptyVouchesForNothing`, which fails for a new and a refilling peer on 199fe28. `faults/old_disks/empty_peer_vouches_for_old_disks.py` passes.
 
 Two tests relied on the bug. `ForeignDataTest.anotherClustersDataCenterStopsAndTheRightOneDoesNot` now checks that the restarted side waits, vouches, and then makes its earlier checks. `Disaster` vouches for the source after a storm in a refill.

@@ -16,7 +16,7 @@ The west's first cut took all 165,000 posts. The east admits a remote cut only w
 
 The history that the other side follows has a cut of 5,000 events or more in up to 128 even parts, so the backlog is paced like a partition's. Its home showed those events at one instant, and each partition keeps its order, so the parts reorder nothing. The first cut after a refill stays whole, because readers had seen its events in [an order that is lost](refill-stalls-the-survivor.md).
 
-In 0.9.2 the parts could reorder events after control's disks went back, since lost cuts had shown them. That was found by reading. An independent test of the core, by a model, also showed it on real nodes (`faults/controls_old_disks_reorder_events_abroad.py`). A cut now stays whole if it has events from before a restart of the log.
+In 0.9.2 the parts could reorder events after control's disks went back, since lost cuts had shown them. That was found by reading. An independent test of the core, by a model, also showed it on real nodes (`faults/old_disks/controls_old_disks_reorder_events_abroad.py`). A cut now stays whole if it has events from before a restart of the log.
 So the other side can stall again if a whole side restarts at the end of its control's outage. `LedgerTest.eventsThatALostCutMayHaveShownGetNoNewOrder` fails without that rule.
 
 **Still open:** that script, in which only control's nodes are restarted, still shows the parts out of order. The new era lists no length, because [the log's leaders report before they notice the loss](controls-old-disks-reorder-events-abroad.md).
@@ -32,4 +32,4 @@ No format or message has changed. Many small steps cost the stores more than one
 
 ## Test
 
-`PartialOutageTest.whatWasSavedInAnOutageOfControlEntersTheOtherSidesCutsInSteps`, and `faults/end_of_a_control_outage_stalls_the_other_side.py`.
+`PartialOutageTest.whatWasSavedInAnOutageOfControlEntersTheOtherSidesCutsInSteps`, and `faults/links/end_of_a_control_outage_stalls_the_other_side.py`.

@@ -19,4 +19,4 @@ The earliest end of all in the field would have been simpler, but a chain may ca
 
 ## Test
 
-`CertificateEndTest`, and `faults/ended_intermediate_goes_unnoticed.py`.
+`CertificateEndTest`, and `faults/security/ended_intermediate_goes_unnoticed.py`.

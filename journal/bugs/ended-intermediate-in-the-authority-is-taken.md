@@ -24,4 +24,4 @@ So a start and `nodes list` judge as in 0.6.0, and only the gauge tells of an in
 
 ## Test
 
-`CertificateEndTest`, `faults/ended_cross_signature_stops_gateways.py` and `faults/ended_intermediate_in_the_authority_is_taken.py`.
+`CertificateEndTest`, `faults/security/ended_cross_signature_stops_gateways.py` and `faults/security/ended_intermediate_in_the_authority_is_taken.py`.

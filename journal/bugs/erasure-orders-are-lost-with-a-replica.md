@@ -18,4 +18,4 @@ A replica that begins to serve in its seat asks its peers for their orders, by t
 
 ## Test
 
-`theOrdersMoveWithTheSeats` and `anOrderOutlivesARefill` in `ErasureProceduresTest`. The scripts are `faults/moved_seats_drop_an_acknowledged_purge.py`, `faults/refill_drops_an_acknowledged_purge.py` and `faults/emptied_log_node_exports_purged_short_texts.py`.
+`theOrdersMoveWithTheSeats` and `anOrderOutlivesARefill` in `ErasureProceduresTest`. The scripts are `faults/erasure/moved_seats_drop_an_acknowledged_purge.py`, `faults/erasure/refill_drops_an_acknowledged_purge.py` and `faults/erasure/emptied_log_node_exports_purged_short_texts.py`.

@@ -19,4 +19,4 @@ Since 0.9.2, a node reads its log and archive once after the upgrade, at up to 1
 
 ## Test
 
-`ErasureProceduresTest.anEditWaitsEvenIfItsPostNeverCameOrIsErasedAlready`, and `faults/erasures_miss_the_edit_of_a_post_that_never_came.py`. For earlier edits, `StoredClusterTest.oldEditsWaitForErasureAsInADirectoryThatIsBuiltAnew`.
+`ErasureProceduresTest.anEditWaitsEvenIfItsPostNeverCameOrIsErasedAlready`, and `faults/erasure/erasures_miss_the_edit_of_a_post_that_never_came.py`. For earlier edits, `StoredClusterTest.oldEditsWaitForErasureAsInADirectoryThatIsBuiltAnew`.

@@ -18,4 +18,4 @@ A range is written in chunks of 256 KiB, each when the client has taken the last
 
 ## Test
 
-`ExportChunksTest` fails on 199fe28. `faults/export_kills_a_small_gateway.py` passes.
+`ExportChunksTest` fails on 199fe28. `faults/importing/export_kills_a_small_gateway.py` passes.

@@ -18,4 +18,4 @@ A row node goes by the latest orders. Every round repeats those that the log has
 
 ## Test
 
-`ErasureProceduresTest.anOrderThatOnlyTheRowNodesTookHoldsUpNoLaterOne`, and `faults/failed_purge_stops_erasure_after_an_abandon.py`.
+`ErasureProceduresTest.anOrderThatOnlyTheRowNodesTookHoldsUpNoLaterOne`, and `faults/erasure/failed_purge_stops_erasure_after_an_abandon.py`.

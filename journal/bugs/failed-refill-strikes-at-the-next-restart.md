@@ -20,4 +20,4 @@ Taking orders back, or letting them expire, was not built: neither helps if the 
 
 ## Test
 
-`PutBackTest.theOrderOfARefillTakesEffectAtOnceOrNever`, which fails on 199fe28. `faults/failed_refill_strikes_at_the_next_restart.py` passes.
+`PutBackTest.theOrderOfARefillTakesEffectAtOnceOrNever`, which fails on 199fe28. `faults/refill/failed_refill_strikes_at_the_next_restart.py` passes.

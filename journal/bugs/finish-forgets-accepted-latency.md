@@ -18,4 +18,4 @@ A wish has separate fields for the goal, the stop and the acceptance. The accept
 
 ## Test
 
-`GuardsTest.aFinishLeavesTheLatencyAccepted` and `aCutoverAcceptsTheLatencyThoughAHoldCameBetween`, which fail on 199fe28. `LedgerTest` reads a record of 0.4.0. `faults/finish_forgets_accepted_latency.py` passes.
+`GuardsTest.aFinishLeavesTheLatencyAccepted` and `aCutoverAcceptsTheLatencyThoughAHoldCameBetween`, which fail on 199fe28. `LedgerTest` reads a record of 0.4.0. `faults/move/finish_forgets_accepted_latency.py` passes.

@@ -32,4 +32,4 @@ Those reads pay for the merge as before. By that figure, a first read outlasts i
 
 ## Test
 
-`faults/first_page_behind_dead_entries_is_slow.py` fails on 0.5.0, and now passes with pages of 3 to 9 ms. `LongReadsTest` has 100 readers at once on both stores, the busy list store, and random stretches that must be equal with and without what is remembered.
+`faults/reads/first_page_behind_dead_entries_is_slow.py` fails on 0.5.0, and now passes with pages of 3 to 9 ms. `LongReadsTest` has 100 readers at once on both stores, the busy list store, and random stretches that must be equal with and without what is remembered.

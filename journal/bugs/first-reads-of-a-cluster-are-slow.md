@@ -34,7 +34,7 @@ A gateway is ready about 2 s later on four shared cores, and 10 s at most. It an
 ## Test
 
 `GatewayWarmupTest` fails if a gateway is ready before it has read. `SlowClientsTest` no longer reads its large page beforehand, and starts a gateway that warms itself.
-`faults/first_reads_of_a_cluster_are_slow.py` passed, in all of its three runs.
+`faults/reads/first_reads_of_a_cluster_are_slow.py` passed, in all of its three runs.
 
 ## What was left in 0.6.0
 
@@ -69,7 +69,7 @@ Raft's appends, the mirror, a gateway's writes and control's part of a move are 
 
 ### Test
 
-`StoreWarmupTest` checks the rehearsal, and `AdminIT` that a node is ready only after it. `faults/first_reads_of_a_cluster_are_slow.py` now tries both seeds.
+`StoreWarmupTest` checks the rehearsal, and `AdminIT` that a node is ready only after it. `faults/reads/first_reads_of_a_cluster_are_slow.py` now tries both seeds.
 It passes only at times, and was not run whole. These are all the runs of `chaos` with the finished rehearsal, on four cores. None had an idle machine.
 
 | seed | length | the machine's load average | reads over a second |

@@ -2,7 +2,7 @@
 
 ## Found by
 
-`faults/full_log_node_takes_the_lead_back_and_fails_writes.py`, on a machine that was so overloaded that leaders lost their terms.
+`faults/replicas/full_log_node_takes_the_lead_back_and_fails_writes.py`, on a machine that was so overloaded that leaders lost their terms.
 
 ## How it showed
 

@@ -18,7 +18,7 @@ A pull names the lineage that its position is of, and any other refuses it. A de
 
 ## Test
 
-`PutBackTest.aDeposedLeaderOfTheSurvivorDoesNotStopTheRefilledSide`, which fails on 199fe28. `faults/frozen_survivor_halts_the_refilled_side.py` passes.
+`PutBackTest.aDeposedLeaderOfTheSurvivorDoesNotStopTheRefilledSide`, which fails on 199fe28. `faults/refill/frozen_survivor_halts_the_refilled_side.py` passes.
 
 The script's set-up counted on a leader that sends only two entries ahead, and so failed from 0.9.0 on. It now drops the frozen leader's packets to its peers. Its timings and verdict are unchanged.
 A first version ended the drop before the leader woke, and passed once in two runs on 199fe28, which has the bug. The present one failed there, as it must.

@@ -38,4 +38,4 @@ The known issues also named an overfilled node with an empty `detail`. That did 
 
 ## Test
 
-`FullListTest` holds the first refusal to these figures, and checks the `detail`. `faults/full_list_store_refuses_writes_in_a_move.py` shows what remains, and is expected to fail.
+`FullListTest` holds the first refusal to these figures, and checks the `detail`. `faults/move/full_list_store_refuses_writes_in_a_move.py` shows what remains, and is expected to fail.

@@ -20,4 +20,4 @@ Cost: if only a flawed member can win, its election starts about 400 ms later.
 
 ## Test
 
-`UnfitLeaderTest.oneWithANearlyFullDiskStaysAway` and `oneThatCannotReachControlStaysAway`, which fail without the fix, and `SlowMembersTest.aFlawedMemberIsNotGivenTheLeadUntilItsFlawEnds`. `faults/full_log_node_takes_the_lead_back_and_fails_writes.py` passes.
+`UnfitLeaderTest.oneWithANearlyFullDiskStaysAway` and `oneThatCannotReachControlStaysAway`, which fail without the fix, and `SlowMembersTest.aFlawedMemberIsNotGivenTheLeadUntilItsFlawEnds`. `faults/replicas/full_log_node_takes_the_lead_back_and_fails_writes.py` passes.

@@ -20,4 +20,4 @@ Its `additionalProperties: false` on entries and counters overrode the generator
 
 ## Test
 
-`GeneratedClientsIT` now sends two commands. It was not run on 199fe28, where `faults/generated_java_client_cannot_steer.py` shows the same calls failing.
+`GeneratedClientsIT` now sends two commands. It was not run on 199fe28, where `faults/clients/generated_java_client_cannot_steer.py` shows the same calls failing.

@@ -19,4 +19,4 @@ A gateway with under 320 MiB therefore parses the largest bodies one at a time.
 
 ## Test
 
-Without the fix, `BodyMemoryTest.theLargestBodiesAreParsedOneAtATimeOnASmallHeapWhateverTheLoops` sees several at once. `faults/gzip_writes_end_a_gateway_with_several_cores.py` passes.
+Without the fix, `BodyMemoryTest.theLargestBodiesAreParsedOneAtATimeOnASmallHeapWhateverTheLoops` sees several at once. `faults/overload/gzip_writes_end_a_gateway_with_several_cores.py` passes.

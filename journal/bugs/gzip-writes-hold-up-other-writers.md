@@ -19,4 +19,4 @@ and grows eightfold with each turn. That repeats up to about as much inflating a
 
 ## Test
 
-In `HeavyWritersTest` on 199fe28, the review is answered after the heavy writes. `faults/gzip_writes_hold_up_other_writers.py` passes.
+In `HeavyWritersTest` on 199fe28, the review is answered after the heavy writes. `faults/overload/gzip_writes_hold_up_other_writers.py` passes.

@@ -44,6 +44,6 @@ No design keeps all promises for those. Stores that spend the share `u` of their
 ## Test
 
 - `PartedSurgeTest` sends batches in a simulated partition, and bounds the work that they leave. `LiveBatchesTest` shows who waits and who is refused. It was rewritten, since it required that a surge is always taken.
-- `faults/heavy_live_writes_in_a_partition_fail_reads_abroad.py` has six callers, and `many_live_writers_outlast_a_partitions_catch_up.py` 200. Both pass, but the second took 10 s in both runs, where it allows 11.
+- `faults/overload/heavy_live_writes_in_a_partition_fail_reads_abroad.py` has six callers, and `many_live_writers_outlast_a_partitions_catch_up.py` 200. Both pass, but the second took 10 s in both runs, where it allows 11.
 - That script's `control` failed, which was [another bug](live-batches-fail-reads-abroad.md).
-- `faults/small_writes_outlast_a_partitions_catch_up.py` has passed since 0.9.0, but only with [a looser limit](../changed-tests.md): twice the partition in place of 11 s. The README lists the missed 10 s.
+- `faults/overload/small_writes_outlast_a_partitions_catch_up.py` has passed since 0.9.0, but only with [a looser limit](../changed-tests.md): twice the partition in place of 11 s. The README lists the missed 10 s.

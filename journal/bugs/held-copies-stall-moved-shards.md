@@ -18,4 +18,4 @@ A step of serving copies leaves out the standby copies that are behind. The wait
 
 ## Test
 
-`ServingFirstTest.heldCopiesThatMayNotFlushStopNoWriteAndSayWhy` fails on 0.4.0. `faults/held_copies_stall_moved_shards.py` passes.
+`ServingFirstTest.heldCopiesThatMayNotFlushStopNoWriteAndSayWhy` fails on 0.4.0. `faults/move/held_copies_stall_moved_shards.py` passes.

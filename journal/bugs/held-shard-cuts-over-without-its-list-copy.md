@@ -19,4 +19,4 @@ A `ready` shard is verified again as soon as a list copy that missed its verific
 
 ## Test
 
-`FinalChecksTest.aHeldShardIsComparedWithAListCopyThatReturns`. On 199fe28 the shard stays `ready`. `faults/held_shard_cuts_over_without_its_list_copy.py` passes.
+`FinalChecksTest.aHeldShardIsComparedWithAListCopyThatReturns`. On 199fe28 the shard stays `ready`. `faults/move/held_shard_cuts_over_without_its_list_copy.py` passes.

@@ -19,4 +19,4 @@ A hold was also dropped for a shard that control was sending back, and is now ke
 
 ## Test
 
-`GuardsTest`. On 199fe28 the epochs change. `faults/hold_passes_the_rollbacks_memory_guard.py` passes.
+`GuardsTest`. On 199fe28 the epochs change. `faults/move/hold_passes_the_rollbacks_memory_guard.py` passes.

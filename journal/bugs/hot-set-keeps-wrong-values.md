@@ -34,4 +34,4 @@ With every row copy wrong, 40 of 40 pages read right, from the sets. So the scri
 
 ## Tests
 
-`faults/hot_set_keeps_a_wrong_copys_text.py` and `faults/garbled_live_changes_stay_in_a_hot_set.py` each failed twice without the fix, and passed their controls.
+`faults/reads/hot_set_keeps_a_wrong_copys_text.py` and `faults/reads/garbled_live_changes_stay_in_a_hot_set.py` each failed twice without the fix, and passed their controls.

@@ -18,4 +18,4 @@ An implied delete now conflicts with no other content of its identity, in either
 
 ## Test
 
-`ManyContentsTest.anImpliedDeleteLeavesItsIdentityToThePost` and `faults/implied_delete_takes_the_id_of_a_post_that_is_sent_again.py`.
+`ManyContentsTest.anImpliedDeleteLeavesItsIdentityToThePost` and `faults/erasure/implied_delete_takes_the_id_of_a_post_that_is_sent_again.py`.

@@ -23,4 +23,4 @@ No slow read had `later_cut` afterwards, and the slowest took 0.5 s. That rest i
 
 ## Test
 
-`OwnWritesTest.oneActorsLongTextsMakeNoOtherViewerWait` fails without it, every time. `faults/import_harms_readers.py` is unchanged.
+`OwnWritesTest.oneActorsLongTextsMakeNoOtherViewerWait` fails without it, every time. `faults/overload/import_harms_readers.py` is unchanged.

@@ -20,4 +20,4 @@ Cost: an import stays slow for as long as the other data center is out of reach.
 
 ## Test
 
-`FlowControlTest.anImportInALongPartitionIsCaughtUpInNineSecondsForEachMinute`, which fails without the fix. `faults/import_in_a_long_partition_fails_reads_abroad.py` passes.
+`FlowControlTest.anImportInALongPartitionIsCaughtUpInNineSecondsForEachMinute`, which fails without the fix. `faults/overload/import_in_a_long_partition_fails_reads_abroad.py` passes.

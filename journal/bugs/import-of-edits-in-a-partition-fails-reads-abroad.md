@@ -21,4 +21,4 @@ Cost: in a partition, long edits go up to 25 times slower. With the link up thei
 
 ## Test
 
-`WriteFlowTest.aTextIsPacedInAnEditAsInAPost`. In `faults/import_of_edits_in_a_partition_fails_reads_abroad.py` the catch-up now takes 2.6 s.
+`WriteFlowTest.aTextIsPacedInAnEditAsInAPost`. In `faults/overload/import_of_edits_in_a_partition_fails_reads_abroad.py` the catch-up now takes 2.6 s.

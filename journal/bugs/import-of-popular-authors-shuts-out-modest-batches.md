@@ -25,4 +25,4 @@ Why the second fell short was not found. One guess: a batch loses its time whene
 
 ## Test
 
-`faults/import_of_popular_authors_shuts_out_modest_batches.py`.
+`faults/overload/import_of_popular_authors_shuts_out_modest_batches.py`.

@@ -32,4 +32,4 @@ Cost: below about 0.8 Mbit/s an import's first requests are given up once, and w
 ## Test
 
 `aLinkThatCarriesNoWholeBatchInTimeGetsSmallerRequests` in `TransferTest`, its twin in `RetryTest`, `SlowClientsTest.anUploadThatKeepsComingOutlastsTheTimeLimit` and `ThinLinkTest.aRefillEnds` fail without their fixes.
-`faults/import_over_a_thin_link_saves_nothing.py` fails on 0.5.0. It now takes 51 s for 47 s of the link, and 157 s for 124 s at 0.6 Mbit/s.
+`faults/importing/import_over_a_thin_link_saves_nothing.py` fails on 0.5.0. It now takes 51 s for 47 s of the link, and 157 s for 124 s at 0.6 Mbit/s.

@@ -6,4 +6,4 @@ The cluster takes an erased line only once it has the post's delete. If that del
 A sound backup then failed at the first try, loudly, and passed at the second.
 
 The import now restores the rivals that it can already match before the erased lines, and the rest after them, since a rival's other half may itself be erased.
-`faults/import_fails_when_an_erased_posts_delete_is_a_rival.py` failed without the fix.
+`faults/importing/import_fails_when_an_erased_posts_delete_is_a_rival.py` failed without the fix.

@@ -46,4 +46,4 @@ Other clusters shared the disk, which may be the cause, but one run does not sho
 
 ## Test
 
-`WriteFlowTest.postsForManyFollowersAndFollowsOfManyPostsGoSlowerFromTheStart`, `FlowControlTest.anImportThatTurnsFourTimesDearerThanItsWeightSaysKeepsBothSidesFresh`, and `faults/import_that_turns_dear_delays_others.py`.
+`WriteFlowTest.postsForManyFollowersAndFollowsOfManyPostsGoSlowerFromTheStart`, `FlowControlTest.anImportThatTurnsFourTimesDearerThanItsWeightSaysKeepsBothSidesFresh`, and `faults/overload/import_that_turns_dear_delays_others.py`.

@@ -23,4 +23,4 @@ The cost: an invalid body is parsed to its end, as a valid one is, and its answe
 
 ## Test
 
-`EventParserTest`, `RetryTest`, `BackupScenariosTest`, and `faults/invalid_events_stall_a_batcher.py`.
+`EventParserTest`, `RetryTest`, `BackupScenariosTest`, and `faults/clients/invalid_events_stall_a_batcher.py`.

@@ -27,4 +27,4 @@ The same test found [one more way](old-disks-that-restart-take-in-a-newest-one.m
 
 ## Test
 
-`ReturnOrderTest.oneThatHadFallenBehindTakesNothingFromAGroupThatStoppedAtOnce`, of whose four orders three fail without the fix, and `oneThatHadFallenBehindIsNotTheFullerOfTwoBesideAnEmptyDisk`. `faults/lagging_newest_disk_first_keeps_the_side_down.py` passes.
+`ReturnOrderTest.oneThatHadFallenBehindTakesNothingFromAGroupThatStoppedAtOnce`, of whose four orders three fail without the fix, and `oneThatHadFallenBehindIsNotTheFullerOfTwoBesideAnEmptyDisk`. `faults/old_disks/lagging_newest_disk_first_keeps_the_side_down.py` passes.

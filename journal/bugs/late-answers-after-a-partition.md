@@ -6,7 +6,7 @@
 **By the code, they had it.** `ReadAttempt` accepts a cut that lacks due events from abroad only while `Freshness.partedUntil` is ahead. `Read.finish`, through which a 404 leaves too,
 adds the header if that time lies after the read's start. A review can move `partedUntil` back, but only to the present, which is after the start of any read that was let through.
 
-**On real processes, they have it.** `faults/late_catch_up_says_that_it_is_behind.py` cuts the link for 100 s under follows, and then lets the west's list node run a tenth of the time.
+**On real processes, they have it.** `faults/reads/late_catch_up_says_that_it_is_behind.py` cuts the link for 100 s under follows, and then lets the west's list node run a tenth of the time.
 On 0.6.1, on four cores of a busy machine, 6,471 answers lacked a post over 3 s old, and all had the header. 54 of them came more than 10 s after the heal. Two later reads got 503.
 That is one run of the same kind. The 469 themselves cannot be looked at again.
 

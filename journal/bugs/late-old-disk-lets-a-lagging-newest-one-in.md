@@ -27,5 +27,5 @@ Two other ways were considered, and not built.
 
 ## Test
 
-`PutBackTest.aLateOldDiskLetsNoLaggingNewestOneIn` and `faults/late_old_disk_lets_a_lagging_newest_one_in.py`.
+`PutBackTest.aLateOldDiskLetsNoLaggingNewestOneIn` and `faults/old_disks/late_old_disk_lets_a_lagging_newest_one_in.py`.
 `LateOldDiskTest` has the cut link and the restarted member.

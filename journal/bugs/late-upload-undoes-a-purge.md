@@ -18,4 +18,4 @@ Each upload of a segment first reads the object's entity tag, and sends `If-Matc
 
 ## Test
 
-`S3ErasureTest.anUploadThatLandsLateUndoesNoLaterOne`, and `faults/late_upload_undoes_a_purge.py`.
+`S3ErasureTest.anUploadThatLandsLateUndoesNoLaterOne`, and `faults/erasure/late_upload_undoes_a_purge.py`.

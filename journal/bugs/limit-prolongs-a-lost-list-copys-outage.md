@@ -18,4 +18,4 @@ Work runs flat out while a shard that is bound for the row store has lost its li
 
 ## Test
 
-`FinalChecksTest.noLimitSlowsTheDigestsThatEndAnOutage`. Without the fix the pace stays at 5%. `faults/limit_prolongs_a_lost_list_copys_outage.py` passes.
+`FinalChecksTest.noLimitSlowsTheDigestsThatEndAnOutage`. Without the fix the pace stays at 5%. `faults/move/limit_prolongs_a_lost_list_copys_outage.py` passes.

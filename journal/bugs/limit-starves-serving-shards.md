@@ -18,4 +18,4 @@ A serving copy's upkeep is not paced. While one of its tasks waits for a thread,
 
 ## Test
 
-Two cases of `UpkeepPaceTest` fail on 0.4.0, the second with a plain queue in the place of the new call. `faults/limit_starves_serving_shards.py` passes.
+Two cases of `UpkeepPaceTest` fail on 0.4.0, the second with a plain queue in the place of the new call. `faults/move/limit_starves_serving_shards.py` passes.

@@ -18,4 +18,4 @@ An empty index gets its full size before the append, so it outgrows few buckets,
 
 ## Test
 
-`HoldsAgainTest.aSingleShardThatNearlyFillsItsNodeIsRebuilt` fails on 0.4.0. `faults/list_node_cannot_rebuild.py` passes.
+`HoldsAgainTest.aSingleShardThatNearlyFillsItsNodeIsRebuilt` fails on 0.4.0. `faults/stores/list_node_cannot_rebuild.py` passes.

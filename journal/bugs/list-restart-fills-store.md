@@ -24,4 +24,4 @@ A node that has lost its disk as well knows no former sizes. If it was over 80% 
 
 ## Test
 
-`HoldsAgainTest.aRestartLeavesRoomForWrites` fails on 0.4.0. Another case checks that ordinary feeds at 90% keep all their entries. `faults/list_restart_fills_store.py` passes.
+`HoldsAgainTest.aRestartLeavesRoomForWrites` fails on 0.4.0. Another case checks that ordinary feeds at 90% keep all their entries. `faults/stores/list_restart_fills_store.py` passes.

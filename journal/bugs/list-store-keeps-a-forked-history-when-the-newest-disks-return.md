@@ -25,4 +25,4 @@ Cost: one more call for each node at a change of control's leader. When control 
 
 ## Test
 
-`PutBackTest.aListCopyOfAnAbandonedHistoryIsRebuilt`, for forks of three lengths with and without a stop, and `aListCopyNoticesALogThatChangesUnderIt`. All fail on 199fe28. `faults/list_store_keeps_a_forked_history_when_the_newest_disks_return.py` passes.
+`PutBackTest.aListCopyOfAnAbandonedHistoryIsRebuilt`, for forks of three lengths with and without a stop, and `aListCopyNoticesALogThatChangesUnderIt`. All fail on 199fe28. `faults/old_disks/list_store_keeps_a_forked_history_when_the_newest_disks_return.py` passes.

@@ -44,4 +44,4 @@ while the east was at its least rate, so the overshoot is not the only cause. Th
 ## Test
 
 `LiveBatchesTest.aSurgeGetsWhatTheOtherSideCanApplyAndTheUsualBatchesGoOn`, `WriteFlowTest.aSurgeOfBatchesIsSlowedWhileTheOtherSideIsBehind`,
-`FlowControlTest.liveBatchesGiveWayToTheOtherSidesBacklogButNotToItsStandstill`, and `faults/live_batches_fail_reads_abroad.py`.
+`FlowControlTest.liveBatchesGiveWayToTheOtherSidesBacklogButNotToItsStandstill`, and `faults/overload/live_batches_fail_reads_abroad.py`.

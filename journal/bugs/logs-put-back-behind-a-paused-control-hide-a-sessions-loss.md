@@ -30,7 +30,7 @@ The log nodes and control's leader must both be of 0.6.1.
 ## Test
 
 `SessionErasTest.logsThatGoBackAloneHideNoLoss` gets 200 without the fix. `logsThatRestartSpoilNoSessionAndBeginAnEraOnlyTogether` counts the eras.
-`faults/logs_put_back_behind_a_paused_control_hide_a_sessions_loss.py` passes.
+`faults/sessions/logs_put_back_behind_a_paused_control_hide_a_sessions_loss.py` passes.
 
 `OldLogsTest.theEmptyLogOfARefusedNewStartHoldsNothingUp` was changed. Its set-up waited for the third replica's first entry, but one replica usually stays out of a refused group, and the new calls changed which.
 It now harms whichever replica has the entry. Its seed, limits and checks are the same.

@@ -21,4 +21,4 @@ A first version also bounded a cursor's time by the year 9999. `TokensTest` show
 
 ## Test
 
-`MadeUpTokensTest` sends 8,400 altered tokens with valid checksums to whole simulated clusters, on both stores. On 199fe28 a gateway crashes. `faults/made_up_session_stops_all_writes.py` passes.
+`MadeUpTokensTest` sends 8,400 altered tokens with valid checksums to whole simulated clusters, on both stores. On 199fe28 a gateway crashes. `faults/sessions/made_up_session_stops_all_writes.py` passes.

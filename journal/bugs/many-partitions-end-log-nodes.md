@@ -27,4 +27,4 @@ Cost: with many partitions, a slow follower leaves Raft sooner to copy from a pe
 ## Test
 
 Both tests of `ManyGroupsTest` fail without the fix. `SmallNodesTest.aLogNodeHasAHeapThatHoldsItsPartitions` covers the least heap.
-`faults/many_partitions_end_log_nodes.py` showed the bug. `many_partitions_end_a_log_node_that_returns.py` adds entries of 1 MB and a node that copies all partitions at once.
+`faults/replicas/many_partitions_end_log_nodes.py` showed the bug. `many_partitions_end_a_log_node_that_returns.py` adds entries of 1 MB and a node that copies all partitions at once.

@@ -22,6 +22,6 @@ Cost: a node with under 48 MiB of heap for each partition makes more, smaller ru
 
 ## Test
 
-`faults/many_partitions_of_small_events_end_log_nodes.py` fails without the fix, and passed with it on four cores of its own.
+`faults/replicas/many_partitions_of_small_events_end_log_nodes.py` fails without the fix, and passed with it on four cores of its own.
 A try before that shared its cores with another cluster. No node ended, but writes stood still for a minute, so it failed.
 No quicker test shows the bug, which needs a real heap.

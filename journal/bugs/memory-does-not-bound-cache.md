@@ -18,4 +18,4 @@ For a line that gives `memory`, `deploy` and `nodes add` write a `cache_mb` that
 
 ## Test
 
-`SmallNodesTest.theMemoryThatAHostsLineGivesBoundsItsNodesCache` fails on 0.4.0. `faults/memory_does_not_bound_cache.py` passes.
+`SmallNodesTest.theMemoryThatAHostsLineGivesBoundsItsNodesCache` fails on 0.4.0. `faults/operations/memory_does_not_bound_cache.py` passes.

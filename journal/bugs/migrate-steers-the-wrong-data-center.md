@@ -36,4 +36,4 @@ A gateway of 0.6.1 takes an import that is meant for the other side. The events 
 
 ## Test
 
-`WrongDataCenterTest` and `DcHeaderTest`. `faults/migrate_steers_the_wrong_data_center.py` tries five proxies on real processes.
+`WrongDataCenterTest` and `DcHeaderTest`. `faults/move/migrate_steers_the_wrong_data_center.py` tries five proxies on real processes.

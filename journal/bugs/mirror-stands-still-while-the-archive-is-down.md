@@ -20,4 +20,4 @@ Cost: `local_mb` does not hold while the other side is out of reach, and a repli
 
 ## Test
 
-`ArchivedLogTest.whatTheOtherSideLacksStaysLocal`, which fails on 199fe28, and `aDiskThatIsRunningOutIsRelievedInAPartitionToo`. `faults/mirror_stands_still_while_the_archive_is_down.py` passes.
+`ArchivedLogTest.whatTheOtherSideLacksStaysLocal`, which fails on 199fe28, and `aDiskThatIsRunningOutIsRelievedInAPartitionToo`. `faults/archive/mirror_stands_still_while_the_archive_is_down.py` passes.

@@ -18,4 +18,4 @@ An answer joins the last one that still waits, up to 512 KiB, unless that is a s
 
 ## Test
 
-`MirrorTest.aSideWithSlowCommitsKeepsUpWithATrickle`. On 199fe28 it has mirrored 175 of 500 events. `faults/mirror_takes_one_sync_for_each_pull.py` passes.
+`MirrorTest.aSideWithSlowCommitsKeepsUpWithATrickle`. On 199fe28 it has mirrored 175 of 500 events. `faults/links/mirror_takes_one_sync_for_each_pull.py` passes.

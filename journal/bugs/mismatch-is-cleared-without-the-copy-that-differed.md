@@ -23,4 +23,4 @@ Control's records and checkpoint gain a last field, of three bytes or so for eac
 
 ## Test
 
-`MismatchTest`, of which 11 of 13 cases fail on 199fe28. `faults/mismatch_is_cleared_without_the_copy_that_differed.py` passes.
+`MismatchTest`, of which 11 of 13 cases fail on 199fe28. `faults/verification/mismatch_is_cleared_without_the_copy_that_differed.py` passes.

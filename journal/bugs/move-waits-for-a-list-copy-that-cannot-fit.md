@@ -18,4 +18,4 @@ A list copy is given up after 30 s of silence, of lacking room, or of applying n
 
 ## Test
 
-`EndlessWaitsTest.aListCopyThatCannotFitIsGivenUp` and `aListCopyThatStandsStillIsReplaced`. On 199fe28 neither move ends. `faults/move_waits_for_a_list_copy_that_cannot_fit.py` passes.
+`EndlessWaitsTest.aListCopyThatCannotFitIsGivenUp` and `aListCopyThatStandsStillIsReplaced`. On 199fe28 neither move ends. `faults/move/move_waits_for_a_list_copy_that_cannot_fit.py` passes.

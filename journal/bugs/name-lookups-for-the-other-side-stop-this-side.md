@@ -20,4 +20,4 @@ Cost: a thread for each name that is dark.
 
 ## Test
 
-`NamesTest`. The class is new, so the failure without the fix is that of `faults/name_lookups_for_the_other_side_stop_this_side.py`, which now passes.
+`NamesTest`. The class is new, so the failure without the fix is that of `faults/operations/name_lookups_for_the_other_side_stop_this_side.py`, which now passes.

@@ -27,4 +27,4 @@ While the mismatch is open, a further fault in that list copy sets off no replay
 
 ## Test
 
-`ServingListCopyTest.itServesOnThroughAMismatchInAViewThatDoesNotServeYet`, and `aNewViewWaitsForItAlthoughTheRowCopiesThatDifferedAreFreed`. `faults/start_forgets_a_mismatch_in_a_new_view.py` shows the second bug.
+`ServingListCopyTest.itServesOnThroughAMismatchInAViewThatDoesNotServeYet`, and `aNewViewWaitsForItAlthoughTheRowCopiesThatDifferedAreFreed`. `faults/views/start_forgets_a_mismatch_in_a_new_view.py` shows the second bug.

@@ -37,4 +37,4 @@ They stay out, and their logs ask for a refill, which keeps the events of both h
 
 `ReturnOrderTest` tries all 20 ways to interleave the log's disks with control's, for two lengths of the fork, and the two other cases. It does not depend on a seed. On 7803ca8, four of the 40 orders fail, and all cases of the other two. `oneThatJoinsWhileTheForkServesCostsNoEvent` follows both remedies, for the log and for control.
 
-`faults/newest_disks_leave_control_without_a_leader.py` ran the seed, whose course any change alters. It now runs that order on real processes, and passes.
+`faults/old_disks/newest_disks_leave_control_without_a_leader.py` ran the seed, whose course any change alters. It now runs that order on real processes, and passes.

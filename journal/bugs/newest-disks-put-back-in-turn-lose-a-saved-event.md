@@ -29,4 +29,4 @@ The mirrored stream's entries and control's are not kept.
 
 ## Test
 
-`PutBackTest.newestDisksThatReturnInTurnLoseNothing` in five orders, and `anEntryThatOnlyAReturningDiskHasIsSavedAgain`. All fail on 199fe28. One seed in eight now ends with `Mishap`, which draws the order. `faults/newest_disks_put_back_in_turn_lose_a_saved_event.py` passes, with no refill.
+`PutBackTest.newestDisksThatReturnInTurnLoseNothing` in five orders, and `anEntryThatOnlyAReturningDiskHasIsSavedAgain`. All fail on 199fe28. One seed in eight now ends with `Mishap`, which draws the order. `faults/old_disks/newest_disks_put_back_in_turn_lose_a_saved_event.py` passes, with no refill.

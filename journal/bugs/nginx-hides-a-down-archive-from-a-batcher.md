@@ -18,4 +18,4 @@ Both clients look for it in a 429 too. A client of 0.9.2 behind the new nginx fi
 
 ## Test
 
-`BatcherOutageTest.anEventThatNeedsTheArchiveHoldsUpOnlyItsOwnActor`, a case of `batcher.test.js`, and `faults/nginx_hides_a_down_archive_from_a_batcher.py`.
+`BatcherOutageTest.anEventThatNeedsTheArchiveHoldsUpOnlyItsOwnActor`, a case of `batcher.test.js`, and `faults/proxies/nginx_hides_a_down_archive_from_a_batcher.py`.

@@ -20,4 +20,4 @@ Cost: none for a failover on sound disks, which `LeadershipTest` still holds to 
 
 ## Test
 
-`SlowMembersTest.aLeaderIsElectedBesideASlowMember` delays one member's messages by 0.3 to 2.5 s, and fails with the fixed timeout. `faults/no_leader_is_elected_beside_a_slow_disk.py` passes.
+`SlowMembersTest.aLeaderIsElectedBesideASlowMember` delays one member's messages by 0.3 to 2.5 s, and fails with the fixed timeout. `faults/replicas/no_leader_is_elected_beside_a_slow_disk.py` passes.

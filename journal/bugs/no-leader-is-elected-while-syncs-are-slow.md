@@ -18,4 +18,4 @@ The same as for [one slow disk](no-leader-is-elected-beside-a-slow-disk.md).
 
 ## Test
 
-`SlowMembersTest.aLeaderIsElectedBesideASlowMember` delays one member's messages by 0.3 to 2.5 s, and fails with the fixed timeout. `faults/no_leader_is_elected_while_syncs_are_slow.py` passes.
+`SlowMembersTest.aLeaderIsElectedBesideASlowMember` delays one member's messages by 0.3 to 2.5 s, and fails with the fixed timeout. `faults/replicas/no_leader_is_elected_while_syncs_are_slow.py` passes.

@@ -21,4 +21,4 @@ It costs availability: with a list node down and two row copies against one, tha
 
 ## Test
 
-`MismatchTest.aTieIsNotWonByTheAbsenceOfACopy` and `twoRowCopiesDoNotOutvoteTheThirdWhileTheListCopyIsAway`. On 199fe28 the wrong copies are read. `faults/no_majority_ends_in_the_wrong_copies_serving.py` passes.
+`MismatchTest.aTieIsNotWonByTheAbsenceOfACopy` and `twoRowCopiesDoNotOutvoteTheThirdWhileTheListCopyIsAway`. On 199fe28 the wrong copies are read. `faults/verification/no_majority_ends_in_the_wrong_copies_serving.py` passes.

@@ -18,4 +18,4 @@ It counts where the row copies are placed too. Without a status it says `drainin
 
 ## Test
 
-`NodeCopiesTest.aNodeIsNotDrainedWhileAMoveWouldFillIt`, and `faults/node_is_called_drained_too_soon.py`, which failed before and passes.
+`NodeCopiesTest.aNodeIsNotDrainedWhileAMoveWouldFillIt`, and `faults/operations/node_is_called_drained_too_soon.py`, which failed before and passes.

@@ -18,4 +18,4 @@ A silent list node is passed over while control has no copy on it. Each gateway 
 
 ## Test
 
-`ErasureProceduresTest.listNodesMayBeStoppedOnceTheyHoldNothing`, and `faults/nothing_is_erased_once_list_nodes_are_stopped.py`.
+`ErasureProceduresTest.listNodesMayBeStoppedOnceTheyHoldNothing`, and `faults/erasure/nothing_is_erased_once_list_nodes_are_stopped.py`.

@@ -23,4 +23,4 @@ It costs nothing.
 
 ## Test
 
-`PairingTest`, `faults/old_disks_that_abandoned_the_other_side_never_stop.py` and `faults/sound_side_stops_beside_old_disks_that_had_abandoned_it.py`.
+`PairingTest`, `faults/refill/old_disks_that_abandoned_the_other_side_never_stop.py` and `faults/refill/sound_side_stops_beside_old_disks_that_had_abandoned_it.py`.

@@ -27,4 +27,4 @@ Cost: one more file and one more field, both of which older releases ignore. If 
 
 ## Test
 
-`ReturnOrderTest.norFromOneWhoseMembersRestartTogether` and `theSideGoesOnWhateverRestartsInBetween`. Of their 34 cases, 18 fail without the fix. `faults/old_disks_that_restart_take_in_a_newest_one.py` shows it on real processes.
+`ReturnOrderTest.norFromOneWhoseMembersRestartTogether` and `theSideGoesOnWhateverRestartsInBetween`. Of their 34 cases, 18 fail without the fix. `faults/old_disks/old_disks_that_restart_take_in_a_newest_one.py` shows it on real processes.

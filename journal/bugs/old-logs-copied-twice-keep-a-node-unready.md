@@ -20,4 +20,4 @@ Both renames take a free name. Older releases know names of that form too.
 
 ## Test
 
-Both tests of `OldLogFoldersTest` fail without the fix. `faults/old_logs_copied_twice_keep_a_node_unready.py` showed the bug.
+Both tests of `OldLogFoldersTest` fail without the fix. `faults/old_disks/old_logs_copied_twice_keep_a_node_unready.py` showed the bug.

@@ -18,4 +18,4 @@ A node notes each group that it joins, beside the log folders, and the mark is t
 
 ## Test
 
-`PutBackTest.theMarkOfAFirstStartOrRefillDoesNotHideTwoLostLogs`, which fails for both markers on 199fe28. `faults/old_marker_lets_a_group_go_on_without_two_logs.py` passes.
+`PutBackTest.theMarkOfAFirstStartOrRefillDoesNotHideTwoLostLogs`, which fails for both markers on 199fe28. `faults/replicas/old_marker_lets_a_group_go_on_without_two_logs.py` passes.

@@ -18,4 +18,4 @@ A run of refusals counts as an outage only while the last is under 1.6 s old.
 
 ## Test
 
-`ReadLimitsTest.anOutageThatEndedUnnoticedFailsNoLaterRead` fails on 199fe28. `faults/old_outage_fails_reads_at_rollback.py` passes.
+`ReadLimitsTest.anOutageThatEndedUnnoticedFailsNoLaterRead` fails on 199fe28. `faults/move/old_outage_fails_reads_at_rollback.py` passes.

@@ -27,4 +27,4 @@ The same rule covers seats and refills. The calls for a survey and for a seat ha
 
 ## Test
 
-`OutdatedStoresTest`, `ShortTextsTest.aLogMachineWithAnEarlierReleaseEntersOnlyIfItCanReadTheLog`, `SeatMovesTest.aNodeThatMissedTheUpgradeGetsNoSeat`, and `faults/erased_short_review_stops_all_reads_in_a_rollback_to_an_old_list_node.py`.
+`OutdatedStoresTest`, `ShortTextsTest.aLogMachineWithAnEarlierReleaseEntersOnlyIfItCanReadTheLog`, `SeatMovesTest.aNodeThatMissedTheUpgradeGetsNoSeat`, and `faults/erasure/erased_short_review_stops_all_reads_in_a_rollback_to_an_old_list_node.py`.

@@ -39,4 +39,4 @@ Since then, [the leniency lets no copy cut over](resumed-backfill-cuts-over-with
 `SecondMoveTest.oneCurrentSourceCopyIsEnoughToFindATargetsWrongTotals` and `ArbiterTest.theOldCopyWhoseTotalsDifferIsTheFirstToGo` cover the two gaps.
 `ArbiterTest.oldTotalsAreMendedWithoutAVerification` is expected to fail.
 
-`ArbiterTest.copiesWithAnEarlierReleasesTotalsServeOnWhileEachIsReplayed` and `oldTotalsExcuseNoOtherDifference`, `SecondMoveTest.aSourceWithAnEarlierReleasesTotalsCanBeLeft`, `StepChecksumsTest`, `faults/one_post_from_before_the_upgrade_fails_every_reshard.py` and `faults/wrong_total_from_before_the_upgrade_bars_all_row_copies.py`.
+`ArbiterTest.copiesWithAnEarlierReleasesTotalsServeOnWhileEachIsReplayed` and `oldTotalsExcuseNoOtherDifference`, `SecondMoveTest.aSourceWithAnEarlierReleasesTotalsCanBeLeft`, `StepChecksumsTest`, `faults/reshard/one_post_from_before_the_upgrade_fails_every_reshard.py` and `faults/verification/wrong_total_from_before_the_upgrade_bars_all_row_copies.py`.

@@ -22,4 +22,4 @@ A lone refill that 0.9.1 made has no mark, and ranks by its count of refills as 
 
 ## Test
 
-`SurvivorTest.anEarlierLoneRefillCostsASurvivorNothing`, and `faults/once_lone_survivor_gives_way_to_the_side_that_it_abandoned.py`.
+`SurvivorTest.anEarlierLoneRefillCostsASurvivorNothing`, and `faults/refill/once_lone_survivor_gives_way_to_the_side_that_it_abandoned.py`.

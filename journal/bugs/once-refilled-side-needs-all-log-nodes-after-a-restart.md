@@ -18,4 +18,4 @@ Each replica notes it in its folder, by lineage.
 
 ## Test
 
-`PutBackTest.aSideThatWasOnceRefilledNeedsNoMoreLogNodesThanAnother`, which fails on 199fe28. `faults/once_refilled_side_needs_all_log_nodes_after_a_restart.py` passes.
+`PutBackTest.aSideThatWasOnceRefilledNeedsNoMoreLogNodesThanAnother`, which fails on 199fe28. `faults/refill/once_refilled_side_needs_all_log_nodes_after_a_restart.py` passes.

@@ -18,4 +18,4 @@ A failed read of a local time file is damage, so the index is rebuilt and the le
 
 ## Test
 
-`OldIdentitiesTest.aLeaderThatCannotReadItsOldIdentitiesRebuildsThem`, which fails on 199fe28. `faults/one_bad_sector_in_old_identities_stops_a_data_center.py` passes.
+`OldIdentitiesTest.aLeaderThatCannotReadItsOldIdentitiesRebuildsThem`, which fails on 199fe28. `faults/replicas/one_bad_sector_in_old_identities_stops_a_data_center.py` passes.

@@ -20,4 +20,4 @@ Cost: one new call. While the link stays cut, that node loses a second or two ea
 
 ## Test
 
-`UnfitLeaderTest.aNodeThatCannotReachControlsLeaderGoesThroughAFollower`, which fails without the fix. `faults/one_cut_link_to_controls_leader_stops_reads.py` passes.
+`UnfitLeaderTest.aNodeThatCannotReachControlsLeaderGoesThroughAFollower`, which fails without the fix. `faults/links/one_cut_link_to_controls_leader_stops_reads.py` passes.

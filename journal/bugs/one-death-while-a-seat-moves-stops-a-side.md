@@ -20,4 +20,4 @@ The answer to `raft.ask-holder` gained a last field. If that answer is lost, or 
 
 ## Test
 
-`SeatMovesTest.theGroupGoesOnIfOnePeerDiesWhileASeatMoves` and `faults/one_death_while_a_seat_moves_stops_a_side.py`.
+`SeatMovesTest.theGroupGoesOnIfOnePeerDiesWhileASeatMoves` and `faults/replicas/one_death_while_a_seat_moves_stops_a_side.py`.

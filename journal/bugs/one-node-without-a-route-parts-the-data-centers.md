@@ -20,4 +20,4 @@ Cost: those calls, and one field in a message.
 
 ## Test
 
-`UnfitLeaderTest.oneWithoutARouteToTheOtherSideStaysAway`, for the log and for control, which fails without the fix. `faults/one_node_without_a_route_parts_the_data_centers.py` passes.
+`UnfitLeaderTest.oneWithoutARouteToTheOtherSideStaysAway`, for the log and for control, which fails without the fix. `faults/links/one_node_without_a_route_parts_the_data_centers.py` passes.

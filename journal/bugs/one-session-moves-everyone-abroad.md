@@ -23,4 +23,4 @@ Never shunning a gateway that answers would have been simpler, but in a real out
 
 ## Test
 
-Two tests of the client's `SessionsTest` fail on 199fe28. `SessionHistoryTest` covers the gateway's part. `faults/one_session_moves_everyone_abroad.py` passes.
+Two tests of the client's `SessionsTest` fail on 199fe28. `SessionHistoryTest` covers the gateway's part. `faults/clients/one_session_moves_everyone_abroad.py` passes.

@@ -28,4 +28,4 @@ Cost: each replica sends and receives 37 KB a second. A fault on only one of a l
 
 ## Test
 
-`BlockedLeaderTest`, and `faults/one_small_mtu_stops_a_data_center.py`, in which 0 of 90 reads and 0 of 361 writes now fail.
+`BlockedLeaderTest`, and `faults/links/one_small_mtu_stops_a_data_center.py`, in which 0 of 90 reads and 0 of 361 writes now fail.

@@ -23,4 +23,4 @@ An app that reads with a shared token, names no viewer and reads no home feed go
 
 ## Test
 
-Two cases in `BatcherTokensTest`, and `faults/one_users_409_hides_the_loss_from_others.py` and `batcher_reports_a_loss_again_after_the_resend.py`.
+Two cases in `BatcherTokensTest`, and `faults/clients/one_users_409_hides_the_loss_from_others.py` and `batcher_reports_a_loss_again_after_the_resend.py`.

@@ -23,4 +23,4 @@ The first version was never ready beside control of release 0.2.0, which lacks t
 
 ## Test
 
-`RefreshTest.noWrongClockHidesHowLongASideHasBeenBehind` fails on 199fe28 for a fast and for a slow gateway. `faults/one_wrong_clock_hides_how_far_behind.py` passes.
+`RefreshTest.noWrongClockHidesHowLongASideHasBeenBehind` fails on 199fe28 for a fast and for a slow gateway. `faults/reads/one_wrong_clock_hides_how_far_behind.py` passes.

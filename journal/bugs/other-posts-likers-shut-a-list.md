@@ -20,4 +20,4 @@ The first read after a change still passes all of those entries, so tens of mill
 
 ## Test
 
-`ChosenIdsTest.otherPostsLikersArePassedOnceAndNeverShown`, and `faults/one_users_likes_shut_another_posts_likers.py`. `ChosenIdsTest.otherPostsLikersCostAFirstReadNothing` shows what is left, and is expected to fail.
+`ChosenIdsTest.otherPostsLikersArePassedOnceAndNeverShown`, and `faults/stores/one_users_likes_shut_another_posts_likers.py`. `ChosenIdsTest.otherPostsLikersCostAFirstReadNothing` shows what is left, and is expected to fail.

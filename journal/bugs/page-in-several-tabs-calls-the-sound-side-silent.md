@@ -32,5 +32,5 @@ A partition's first 2 s still hold the connections. After a heal, the page may s
 
 ## Test
 
-`RelayedPollsTest`, and `faults/page_in_several_tabs_calls_the_sound_side_silent.py`, which fails on 0.6.0. It opens six tabs, since three showed the bug in only 3 of 60 looks.
-`faults/background_tabs_starve_the_live_page.py` shows what the turns broke.
+`RelayedPollsTest`, and `faults/operations/page_in_several_tabs_calls_the_sound_side_silent.py`, which fails on 0.6.0. It opens six tabs, since three showed the bug in only 3 of 60 looks.
+`faults/operations/background_tabs_starve_the_live_page.py` shows what the turns broke.

@@ -42,4 +42,4 @@ A starved node's catch-up takes longer. In the last row the node takes fewer ste
 
 ## Test
 
-`SlowCatchUpTest` has the first, third and fourth row. It also runs the last, which is open, and reports its failure as a skipped test. `FullListStoreIT` and `faults/partition_overfills_list_store.py` read from the heal on, and take no 503.
+`SlowCatchUpTest` has the first, third and fourth row. It also runs the last, which is open, and reports its failure as a skipped test. `FullListStoreIT` and `faults/stores/partition_overfills_list_store.py` read from the heal on, and take no 503.

@@ -18,4 +18,4 @@ A shard's plan also carries the operator's pause itself, and a view that is bein
 
 ## Test
 
-`ViewScenariosTest.aPauseHoldsABuildOnEitherStore`, and `faults/pause_does_not_stop_a_views_build.py`.
+`ViewScenariosTest.aPauseHoldsABuildOnEitherStore`, and `faults/views/pause_does_not_stop_a_views_build.py`.

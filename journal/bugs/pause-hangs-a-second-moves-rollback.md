@@ -18,4 +18,4 @@ A pause leaves the source out only for a barred copy that is built and can take 
 
 ## Test
 
-`SecondMoveTest.aPauseDoesNotHoldARollbackBesideADeadNode`, and `faults/pause_hangs_a_second_moves_rollback.py`.
+`SecondMoveTest.aPauseDoesNotHoldARollbackBesideADeadNode`, and `faults/reshard/pause_hangs_a_second_moves_rollback.py`.

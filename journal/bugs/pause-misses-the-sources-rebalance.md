@@ -18,4 +18,4 @@ The source shares the target's pause, except while a rollback or a mismatch wait
 
 ## Test
 
-`SecondMoveTest.aPauseHoldsTheSourcesRebalance`, `MigrationStatusTest.aRebalanceOfTheSourceThatIsPausedOrBlockedEndsItsWait`, and `faults/pause_misses_the_sources_rebalance.py`.
+`SecondMoveTest.aPauseHoldsTheSourcesRebalance`, `MigrationStatusTest.aRebalanceOfTheSourceThatIsPausedOrBlockedEndsItsWait`, and `faults/reshard/pause_misses_the_sources_rebalance.py`.

@@ -30,4 +30,4 @@ cannot be told from a new one. Gateways and control leaders of 0.4.0 do not chec
 
 ## Test
 
-`HeldUpCommandsTest` holds a command in each of the three places, and `AbandonedCommandTest` closes a real connection. On 199fe28 the audit trail ends with the old `start`. `faults/paused_gateway_replays_old_start.py` passes.
+`HeldUpCommandsTest` holds a command in each of the three places, and `AbandonedCommandTest` closes a real connection. On 199fe28 the audit trail ends with the old `start`. `faults/move/paused_gateway_replays_old_start.py` passes.

@@ -18,4 +18,4 @@ Runs move to files as they grow. Each step also has the store forget the version
 
 ## Test
 
-Both cases of `BoundedMemoryTest` fail on 0.4.0, the second without the new call. `faults/paused_row_node_ends.py` passes.
+Both cases of `BoundedMemoryTest` fail on 0.4.0, the second without the new call. `faults/operations/paused_row_node_ends.py` passes.

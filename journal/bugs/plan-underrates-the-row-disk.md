@@ -22,4 +22,4 @@ One part is still an estimate: where the log cut a new follower's earlier posts 
 
 ## Test
 
-`HoldsAgainTest.thePlanCountsTheEntriesThatReferencesStandFor` fails on 0.4.0. `faults/plan_underrates_the_row_disk.py` passes.
+`HoldsAgainTest.thePlanCountsTheEntriesThatReferencesStandFor` fails on 0.4.0. `faults/move/plan_underrates_the_row_disk.py` passes.

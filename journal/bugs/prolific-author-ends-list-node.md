@@ -18,4 +18,4 @@ Slots go to the scratch file as they are sorted, and the head is filled in after
 
 ## Test
 
-`LopsidedDataTest.oneAuthorsPostsReachTheDiskAsTheyAreSorted` fails on 0.4.0. `faults/prolific_author_ends_list_node.py` passes.
+`LopsidedDataTest.oneAuthorsPostsReachTheDiskAsTheyAreSorted` fails on 0.4.0. `faults/stores/prolific_author_ends_list_node.py` passes.

@@ -18,4 +18,4 @@ A survivor's purge wants all that it shows of the gone side. The second case end
 
 ## Test
 
-`theDeletesOfAnAbandonedSideCount` and `anOrderForEventsThatTheAbandonedSideNeverShowedEnds` in `ErasureProceduresTest`. The scripts are `faults/purge_after_abandon_leaves_the_gone_sides_deletes.py` and `faults/purge_waits_for_ever_for_an_abandoned_side.py`.
+`theDeletesOfAnAbandonedSideCount` and `anOrderForEventsThatTheAbandonedSideNeverShowedEnds` in `ErasureProceduresTest`. The scripts are `faults/erasure/purge_after_abandon_leaves_the_gone_sides_deletes.py` and `faults/erasure/purge_waits_for_ever_for_an_abandoned_side.py`.

@@ -18,4 +18,4 @@ An export holds erasure back until its stream is closed. The gateway closes a co
 
 ## Test
 
-`ExportChunksTest.anExportHoldsErasureBackUntilItIsClosedHoweverSlowlyItIsRead`, and `faults/purge_breaks_a_slow_export.py`.
+`ExportChunksTest.anExportHoldsErasureBackUntilItIsClosedHoweverSlowlyItIsRead`, and `faults/erasure/purge_breaks_a_slow_export.py`.

@@ -42,5 +42,5 @@ That is a test of guesses, whatever the files hold, and 10,000 tries find a PIN.
 
 ## Test
 
-`ErasedTextTest.aShortTextGoesTooWhateverItsIds`, the two tests of short texts in `ErasureProceduresTest`, and `faults/purge_leaves_a_short_text.py`. For 0.9.2, `ShortTextsTest` and the script `purge_leaves_short_texts_in_a_new_cluster`.
+`ErasedTextTest.aShortTextGoesTooWhateverItsIds`, the two tests of short texts in `ErasureProceduresTest`, and `faults/erasure/purge_leaves_a_short_text.py`. For 0.9.2, `ShortTextsTest` and the script `purge_leaves_short_texts_in_a_new_cluster`.
 The script `purge_leaves_short_texts_of_an_earlier_release` shows what is open, and is expected to fail.

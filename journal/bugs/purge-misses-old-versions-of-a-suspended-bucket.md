@@ -18,4 +18,4 @@ A 403 now means that old versions may exist, so the purge is not done, and names
 
 ## Test
 
-`S3ErasureTest.versionsThatCannotBeListedMayExist`, and `faults/purge_misses_old_versions_of_a_suspended_bucket.py`.
+`S3ErasureTest.versionsThatCannotBeListedMayExist`, and `faults/erasure/purge_misses_old_versions_of_a_suspended_bucket.py`.

@@ -18,4 +18,4 @@ Both now ask `Layout.allStoreNodes`. A node that answers always counts. A silent
 
 ## Test
 
-`ErasureProceduresTest.aDrainedRowNodeThatStillHasCopiesErasesToo`, and `faults/purge_passes_over_a_drained_row_node.py`.
+`ErasureProceduresTest.aDrainedRowNodeThatStillHasCopiesErasesToo`, and `faults/erasure/purge_passes_over_a_drained_row_node.py`.

@@ -18,4 +18,4 @@ A node rewrites at most two objects at once and uploads at most four, which leav
 
 ## Test
 
-`LimitedExecutorTest` shows the limit, and `faults/purge_refuses_old_writes_on_a_healthy_bucket.py` the bug.
+`LimitedExecutorTest` shows the limit, and `faults/erasure/purge_refuses_old_writes_on_a_healthy_bucket.py` the bug.

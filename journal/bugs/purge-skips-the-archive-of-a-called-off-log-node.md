@@ -18,4 +18,4 @@ A pass notes the parts of the archive that it covers, and counts only while no o
 
 ## Test
 
-`ErasureProceduresTest.theObjectsOfALogNodeWhoseAdditionIsCalledOffAreErased`, and `faults/purge_skips_the_archive_of_a_called_off_log_node.py`. The spoiled uploads have no test of their own.
+`ErasureProceduresTest.theObjectsOfALogNodeWhoseAdditionIsCalledOffAreErased`, and `faults/erasure/purge_skips_the_archive_of_a_called_off_log_node.py`. The spoiled uploads have no test of their own.

@@ -18,4 +18,4 @@ The node also reports its store's write failure, and names a stray file that it 
 
 ## Test
 
-`ErasureProceduresTest.aFileThatARowNodeDoesNotKnowIsNamed` shows the second case. `faults/purge_wait_hangs_on_a_row_disk_that_fails_writes.py` shows the first.
+`ErasureProceduresTest.aFileThatARowNodeDoesNotKnowIsNamed` shows the second case. `faults/erasure/purge_wait_hangs_on_a_row_disk_that_fails_writes.py` shows the first.

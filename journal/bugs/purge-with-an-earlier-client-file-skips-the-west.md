@@ -18,4 +18,4 @@ They ask `Target.dcs`, which asks the cluster when a client file names no wester
 
 ## Test
 
-`EarlierClientFileTest`, and `faults/purge_with_an_earlier_client_file_skips_the_west.py`.
+`EarlierClientFileTest`, and `faults/erasure/purge_with_an_earlier_client_file_skips_the_west.py`.

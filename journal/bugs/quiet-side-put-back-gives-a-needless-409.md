@@ -33,5 +33,5 @@ While the west cannot fetch those events again, the session now gets 503 there, 
 
 ## Test
 
-`SessionErasTest.aSideThatLosesOnlyWhatItMirroredSpoilsNoSession` and `faults/quiet_side_put_back_gives_a_needless_409.py`. `butItHidesNoLossOfTheirHomeBeforeItHasThemAgain` and `norThatTheyWereOfAFork` hold the cases in which a loss must still be told.
+`SessionErasTest.aSideThatLosesOnlyWhatItMirroredSpoilsNoSession` and `faults/sessions/quiet_side_put_back_gives_a_needless_409.py`. `butItHidesNoLossOfTheirHomeBeforeItHasThemAgain` and `norThatTheyWereOfAFork` hold the cases in which a loss must still be told.
 `SessionErasTest.evenIfTheirHomeHasRestartedSinceTheCopy` shows the 409 that is left, and is expected to fail.

@@ -19,4 +19,4 @@ Now a store node whose pace has doubled tells the log nodes where its calls wait
 
 ## Test
 
-`RaisedLimitTest` fails on 0.4.0. `faults/raised_limit_is_ignored.py` passes. `LimitTest` has 0.3.0's data and its 700 ms again, and allows 900 ms for three times the data. Both cases fail without that message.
+`RaisedLimitTest` fails on 0.4.0. `faults/move/raised_limit_is_ignored.py` passes. `LimitTest` has 0.3.0's data and its 700 ms again, and allows 900 ms for three times the data. Both cases fail without that message.

@@ -27,4 +27,4 @@ Only control's leader remembers that seats were gained, since the records' forma
 
 ## Test
 
-`SplitClusterTest.aRebalanceEndsOnlyOnceItsFurtherSeatsHaveCopies` and `aDrainDoesNotCountASeatThatHasNoCopyYet`, four of whose cases fail without the fix, and `faults/rebalance_leaves_a_content_shard_with_two_copies.py`.
+`SplitClusterTest.aRebalanceEndsOnlyOnceItsFurtherSeatsHaveCopies` and `aDrainDoesNotCountASeatThatHasNoCopyYet`, four of whose cases fail without the fix, and `faults/stores/rebalance_leaves_a_content_shard_with_two_copies.py`.

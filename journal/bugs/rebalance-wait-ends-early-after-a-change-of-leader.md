@@ -18,4 +18,4 @@ Control's records and checkpoints now list such shards in a last field, which ea
 
 ## Test
 
-`SplitClusterTest.aRebalanceThatOnlyAddsSeatsOutlastsItsLeader`, and `faults/rebalance_wait_ends_early_after_a_change_of_leader.py`.
+`SplitClusterTest.aRebalanceThatOnlyAddsSeatsOutlastsItsLeader`, and `faults/stores/rebalance_wait_ends_early_after_a_change_of_leader.py`.

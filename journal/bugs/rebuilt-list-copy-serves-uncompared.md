@@ -28,4 +28,4 @@ Its replay is [checked against the log](rows-take-over-without-a-witness.md).
 ## Test
 
 `ArbiterTest.aRollbackComparesARebuiltListCopy` and the six cases around it. On 7803ca8 the wrong copy gets the epoch.
-`faults/rebuilt_list_copy_serves_uncompared.py` passes. Its link now keeps the text's CRC, so that only the comparison can catch it, and the rollback must end once the link is sound.
+`faults/verification/rebuilt_list_copy_serves_uncompared.py` passes. Its link now keeps the text's CRC, so that only the comparison can catch it, and the rollback must end once the link is sound.

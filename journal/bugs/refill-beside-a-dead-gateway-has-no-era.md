@@ -18,4 +18,4 @@ Such a refill records a first era with its first cut.
 
 ## Test
 
-`SurvivorTest.aLoneRefillBesideADeadGatewayHasAnEra` and `faults/lone_refill_beside_a_dead_gateway_hides_later_losses.py`.
+`SurvivorTest.aLoneRefillBesideADeadGatewayHasAnEra` and `faults/refill/lone_refill_beside_a_dead_gateway_hides_later_losses.py`.

@@ -18,4 +18,4 @@ A pass now replaces those entries with erased copies, after the local files. The
 
 ## Test
 
-`ErasureProceduresTest.aRefillBringsNoErasedTextBack`, and `faults/refill_brings_purged_texts_back.py`.
+`ErasureProceduresTest.aRefillBringsNoErasedTextBack`, and `faults/erasure/refill_brings_purged_texts_back.py`.

@@ -22,4 +22,4 @@ A view's build now stands still while its node rebuilds a copy that is to serve.
 
 ## Test
 
-`ViewScenariosTest.aBuildGivesWayToTheReplayThatReadsWaitFor`, `ViewScenariosTest.aRefillKeepsTheSidesOwnViewAndWaitsForNoneThatWasNotBuilt`, `faults/refill_turns_a_view_off.py` and `faults/refill_turns_an_unfit_view_on.py`.
+`ViewScenariosTest.aBuildGivesWayToTheReplayThatReadsWaitFor`, `ViewScenariosTest.aRefillKeepsTheSidesOwnViewAndWaitsForNoneThatWasNotBuilt`, `faults/views/refill_turns_a_view_off.py` and `faults/views/refill_turns_an_unfit_view_on.py`.

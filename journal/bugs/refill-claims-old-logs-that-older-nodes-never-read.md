@@ -18,4 +18,4 @@ The command asks every node for its release before it gives any order, and refus
 
 ## Test
 
-It needs a build of an earlier release, so only `faults/refill_claims_old_logs_that_older_nodes_never_read.py` shows it. That fails on 199fe28, and passes.
+It needs a build of an earlier release, so only `faults/refill/refill_claims_old_logs_that_older_nodes_never_read.py` shows it. That fails on 199fe28, and passes.

@@ -22,4 +22,4 @@ There is one new call, `current_checksum`. While the leader runs 0.9.0, a given 
 
 ## Test
 
-`StrandedLogsTest` and `faults/refill_deletes_a_given_log_that_is_the_last_copy.py`.
+`StrandedLogsTest` and `faults/refill/refill_deletes_a_given_log_that_is_the_last_copy.py`.

@@ -26,4 +26,4 @@ A follower's entry that was never committed is now restored, even if its content
 
 ## Test
 
-`RivalsInOldLogsTest.aFollowersLastEntryCountsThoughItsGroupWentOnFromOldDisks` and `faults/refill_drops_an_acknowledged_rival_past_the_followers_mark.py` fail without the fix.
+`RivalsInOldLogsTest.aFollowersLastEntryCountsThoughItsGroupWentOnFromOldDisks` and `faults/refill/refill_drops_an_acknowledged_rival_past_the_followers_mark.py` fail without the fix.

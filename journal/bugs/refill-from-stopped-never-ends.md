@@ -26,4 +26,4 @@ A later run showed that [the restarts came late](refill-from-stopped-waits-for-l
 
 ## Test
 
-`PutBackTest.aSourceWhoseControlIsNewerThanItsLogStillFillsTheOther`, which fails on 199fe28. `faults/refill_from_stopped_never_ends.py` passes.
+`PutBackTest.aSourceWhoseControlIsNewerThanItsLogStillFillsTheOther`, which fails on 199fe28. `faults/refill/refill_from_stopped_never_ends.py` passes.

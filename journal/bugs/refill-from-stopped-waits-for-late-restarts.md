@@ -2,7 +2,7 @@
 
 ## Found by
 
-A rerun of `faults/refill_from_stopped_never_ends.py`, on a busy machine.
+A rerun of `faults/refill/refill_from_stopped_never_ends.py`, on a busy machine.
 
 ## How it showed
 

@@ -18,4 +18,4 @@ It goes on to the next replica after a refusal. It also no longer passes a copy 
 
 ## Test
 
-`PutBackTest.aRefillGoesOnPastWhatTheSurvivorsLeaderCannotRead`, which fails on 199fe28. `faults/refill_hangs_on_a_bad_sector_of_the_survivors_leader.py` passes.
+`PutBackTest.aRefillGoesOnPastWhatTheSurvivorsLeaderCannotRead`, which fails on 199fe28. `faults/refill/refill_hangs_on_a_bad_sector_of_the_survivors_leader.py` passes.

@@ -18,4 +18,4 @@ Both make the same check.
 
 ## Test
 
-`LocalClusterTest.aCopyStartsNoNodeOnTheOriginalsData`, and `faults/refill_of_a_copied_folder_acts_on_the_original.py`, which failed before and passes.
+`LocalClusterTest.aCopyStartsNoNodeOnTheOriginalsData`, and `faults/refill/refill_of_a_copied_folder_acts_on_the_original.py`, which failed before and passes.

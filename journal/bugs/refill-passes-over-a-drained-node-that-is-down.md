@@ -23,4 +23,4 @@ A backup of a cleared node's disk is like any other disk that turns up later: it
 
 ## Test
 
-`StrandedLogsTest.aRefillNeedsADrainedNodeUntilItHasClearedItsLogs` and `faults/refill_passes_over_a_drained_node_that_is_down.py`.
+`StrandedLogsTest.aRefillNeedsADrainedNodeUntilItHasClearedItsLogs` and `faults/refill/refill_passes_over_a_drained_node_that_is_down.py`.

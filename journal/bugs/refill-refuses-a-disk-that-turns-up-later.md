@@ -20,4 +20,4 @@ Letting the node set its log aside by itself was not built: it could be the one 
 
 ## Test
 
-`RefillAgainIT`. `faults/refill_refuses_a_disk_that_turns_up_later.py` fails on 199fe28, and passes.
+`RefillAgainIT`. `faults/refill/refill_refuses_a_disk_that_turns_up_later.py` fails on 199fe28, and passes.

@@ -18,4 +18,4 @@ It asks for a majority of each partition.
 
 ## Test
 
-`RefillAgainIT`. `faults/refill_refuses_a_side_that_lost_two_log_disks.py` fails on 199fe28, and passes.
+`RefillAgainIT`. `faults/refill/refill_refuses_a_side_that_lost_two_log_disks.py` fails on 199fe28, and passes.

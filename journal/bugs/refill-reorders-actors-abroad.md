@@ -21,4 +21,4 @@ Cost: the survivor shows none of those events while any old log waits for an ope
 
 ## Test
 
-`PutBackTest.theSurvivorShowsCarriedEventsInTheOrderOfTheirHome`, which fails for both causes on 199fe28. `faults/refill_reorders_actors_abroad.py` passes.
+`PutBackTest.theSurvivorShowsCarriedEventsInTheOrderOfTheirHome`, which fails for both causes on 199fe28. `faults/refill/refill_reorders_actors_abroad.py` passes.

@@ -39,4 +39,4 @@ The disks then look as they do after a plain failover. Syncing the mark would do
 
 ## Test
 
-`RivalsInOldLogsTest`. Its five cases with a 409 fail if no entry is taken for replaced, and the case with old disks fails if the mark's index is ignored. `faults/refill_saves_a_content_that_got_409.py` passes.
+`RivalsInOldLogsTest`. Its five cases with a 409 fail if no entry is taken for replaced, and the case with old disks fails if the mark's index is ignored. `faults/refill/refill_saves_a_content_that_got_409.py` passes.

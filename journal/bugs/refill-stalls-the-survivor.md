@@ -63,4 +63,4 @@ Applying it in hidden parts would not do either: each later cut of the survivor 
 
 `RefillStepsTest` fails without the fix. Its case for events that both sides saved is expected to fail.
 
-`faults/refill_stalls_the_survivor.py` fails. It had begun to pass once [a surge in a partition was slowed](heavy-live-writes-in-a-partition-fail-reads-abroad.md), since the west then took only 116,000 posts. It now writes for 60 s and not 40, to 200 followers and not 50.
+`faults/refill/refill_stalls_the_survivor.py` fails. It had begun to pass once [a surge in a partition was slowed](heavy-live-writes-in-a-partition-fail-reads-abroad.md), since the west then took only 116,000 posts. It now writes for 60 s and not 40, to 200 followers and not 50.

@@ -23,6 +23,6 @@ There is a new call and a new small file, and two messages gained a last field. 
 
 ## Test
 
-`StrandedLogsTest.itsPartitionWaitsUntilThatLogIsReadOrGivenUp`, `faults/refilled_side_serves_while_a_stranded_log_waits.py` and `faults/refill_beside_a_seat_move_never_names_a_damaged_log.py`.
+`StrandedLogsTest.itsPartitionWaitsUntilThatLogIsReadOrGivenUp`, `faults/refill/refilled_side_serves_while_a_stranded_log_waits.py` and `faults/refill/refill_beside_a_seat_move_never_names_a_damaged_log.py`.
 
 `LogSeatsTest` required such a refill to stop for an operator, who moved the folders. That wait was itself a listed limit, so the test now requires the same event on both sides with no such step.

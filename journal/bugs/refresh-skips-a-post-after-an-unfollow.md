@@ -23,4 +23,4 @@ Such a page gathers one more key. The count is in a field of cursor version 3 th
 
 ## Test
 
-`RefreshTest.aPostThatLeavesBetweenTwoPagesIsAnErrorOnlyIfItCanReturn` gets 200 on 199fe28. `faults/refresh_skips_a_post_after_an_unfollow.py` passes.
+`RefreshTest.aPostThatLeavesBetweenTwoPagesIsAnErrorOnlyIfItCanReturn` gets 200 on 199fe28. `faults/reads/refresh_skips_a_post_after_an_unfollow.py` passes.

@@ -18,4 +18,4 @@ The record comes first, and only the news of it waits for the cut. A refusal cha
 
 ## Test
 
-`AbandonedSideTest.aCommandThatIsNotCarriedOutLeavesTheOtherSideSound` and `faults/failed_abandon_stops_the_returning_side.py`.
+`AbandonedSideTest.aCommandThatIsNotCarriedOutLeavesTheOtherSideSound` and `faults/refill/failed_abandon_stops_the_returning_side.py`.

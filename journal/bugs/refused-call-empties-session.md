@@ -18,4 +18,4 @@ An answer to a head that could not be read has no session. The Java client also 
 
 ## Test
 
-`HttpTest.onlyAnAnswerToAHeadThatWasReadCarriesASession` and the client's `SessionsTest` fail on 199fe28. `HttpTest.longUrlsWorkUpToTheirLimits` demanded the header on a 414, and now forbids it. `faults/refused_call_empties_session.py` passes.
+`HttpTest.onlyAnAnswerToAHeadThatWasReadCarriesASession` and the client's `SessionsTest` fail on 199fe28. `HttpTest.longUrlsWorkUpToTheirLimits` demanded the header on a 414, and now forbids it. `faults/sessions/refused_call_empties_session.py` passes.

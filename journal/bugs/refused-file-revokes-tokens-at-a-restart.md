@@ -20,4 +20,4 @@ Cost: a token that was removed by hand works on a node that has both an empty di
 
 ## Test
 
-`RosterTest.aRefusedFileEndsNoTokenAtAStart` and `anotherLineOfEditsEndsNoTokenElsewhere`. `faults/refused_file_revokes_tokens_at_a_restart.py` failed before and passes.
+`RosterTest.aRefusedFileEndsNoTokenAtAStart` and `anotherLineOfEditsEndsNoTokenElsewhere`. `faults/operations/refused_file_revokes_tokens_at_a_restart.py` failed before and passes.

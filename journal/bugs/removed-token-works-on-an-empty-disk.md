@@ -18,4 +18,4 @@ A gateway greets all three at its start. If it has no roster, it answers 503 unt
 
 ## Test
 
-`ReplacedMachineTest.aGatewayOnAnEmptyDiskTakesNoTokenUntilControlHasAnswered`. `faults/removed_token_works_on_an_empty_disk.py` failed before and passes.
+`ReplacedMachineTest.aGatewayOnAnEmptyDiskTakesNoTokenUntilControlHasAnswered`. `faults/security/removed_token_works_on_an_empty_disk.py` failed before and passes.

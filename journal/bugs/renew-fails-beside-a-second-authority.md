@@ -18,4 +18,4 @@ It takes the one that belongs to its key, and keeps the others in the field. `no
 
 ## Test
 
-`EncryptionTest`, and `faults/renew_fails_beside_a_second_authority.py`.
+`EncryptionTest`, and `faults/security/renew_fails_beside_a_second_authority.py`.

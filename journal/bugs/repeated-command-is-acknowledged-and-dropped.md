@@ -18,4 +18,4 @@ The id also has a random nonce, which the gateway draws for each request. A clie
 
 ## Test
 
-`HeldUpCommandsTest.aCommandLikeAnEarlierOneIsNotTakenForItsRepeat`. Without the nonce in the id, the second `start` is missing from the audit trail. `faults/repeated_command_is_acknowledged_and_dropped.py` passes.
+`HeldUpCommandsTest.aCommandLikeAnEarlierOneIsNotTakenForItsRepeat`. Without the nonce in the id, the second `start` is missing from the audit trail. `faults/move/repeated_command_is_acknowledged_and_dropped.py` passes.

@@ -18,4 +18,4 @@ It keeps its ports where they are free. `add` and `replace` print a gateway's UR
 
 ## Test
 
-`OperationsTest.aReplacedGatewayKeepsItsPorts`, and `faults/replace_changes_gateway_url.py`, which failed before and passes.
+`OperationsTest.aReplacedGatewayKeepsItsPorts`, and `faults/operations/replace_changes_gateway_url.py`, which failed before and passes.

@@ -20,4 +20,4 @@ Until they reach any other node, the old machines cannot be told from a data cen
 
 ## Test
 
-`ReplacedMachineTest.aReplacedDataCenterStopsAndItsLastWritesAreRecovered`, in which the old gateways run on without the roster. `faults/replaced_data_center_goes_on_acknowledging.py` passes.
+`ReplacedMachineTest.aReplacedDataCenterStopsAndItsLastWritesAreRecovered`, in which the old gateways run on without the roster. `faults/refill/replaced_data_center_goes_on_acknowledging.py` passes.

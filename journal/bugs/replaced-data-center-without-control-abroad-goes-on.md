@@ -18,4 +18,4 @@ A node greets the remaining nodes in turn whenever all of the other side's contr
 
 ## Test
 
-`faults/replaced_data_center_that_reaches_no_control_goes_on.py`, and `ReplacedMachineTest.aReplacedDataCenterStopsThoughItReachesNoControlNodeAbroad`.
+`faults/refill/replaced_data_center_that_reaches_no_control_goes_on.py`, and `ReplacedMachineTest.aReplacedDataCenterStopsThoughItReachesNoControlNodeAbroad`.

@@ -20,4 +20,4 @@ An empty folder has no former sizes, so a moved shard's views and content are ta
 
 ## Test
 
-`HoldsAgainTest.aRestartInAPartialMoveKeepsTheWayBack` and `faults/replaced_list_node_in_a_canary_loses_the_way_back.py`.
+`HoldsAgainTest.aRestartInAPartialMoveKeepsTheWayBack` and `faults/move/replaced_list_node_in_a_canary_loses_the_way_back.py`.

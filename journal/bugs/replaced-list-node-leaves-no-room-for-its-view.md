@@ -20,4 +20,4 @@ The cost is that these builds no longer overlap in a list node's restart. Reads 
 
 ## Test
 
-`ViewRoomTest.aReplacedListNodeLeavesRoomForItsView`, and `faults/replaced_list_node_leaves_no_room_for_its_view.py`.
+`ViewRoomTest.aReplacedListNodeLeavesRoomForItsView`, and `faults/views/replaced_list_node_leaves_no_room_for_its_view.py`.

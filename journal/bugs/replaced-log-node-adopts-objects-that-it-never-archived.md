@@ -20,4 +20,4 @@ That costs two reads of one byte for each segment, and up to two whole reads of 
 
 ## Test
 
-`ArchiveTest.anEmptyReplicaFindsItsObjectsUnderOtherKeysThanItsPeers` and `faults/replaced_log_node_adopts_objects_that_it_never_archived.py`.
+`ArchiveTest.anEmptyReplicaFindsItsObjectsUnderOtherKeysThanItsPeers` and `faults/archive/replaced_log_node_adopts_objects_that_it_never_archived.py`.

@@ -21,4 +21,4 @@ A joining replica takes committed entries from the third member when its source 
 
 ## Test
 
-`DiskFaultsTest.anUnreadableSectorIsWrittenAgain` and `anEmptyMemberCopiesFromTheThirdWhatTheLeaderCannotRead`. Both fail on 199fe28. The simulated disk now replaces a bad sector that is written over. `faults/replacement_never_joins_past_leaders_bad_sector.py` passes.
+`DiskFaultsTest.anUnreadableSectorIsWrittenAgain` and `anEmptyMemberCopiesFromTheThirdWhatTheLeaderCannotRead`. Both fail on 199fe28. The simulated disk now replaces a bad sector that is written over. `faults/replicas/replacement_never_joins_past_leaders_bad_sector.py` passes.

@@ -21,4 +21,4 @@ A token joins at most 16 sessions, and a further one would lose its stamp. Resen
 
 ## Test
 
-`ResentWriteTest` fails without it, and its `aRefusedReadLeavesItsStamps` without the second fix. `faults/resent_write_unstamps_a_session.py` shows it on real processes.
+`ResentWriteTest` fails without it, and its `aRefusedReadLeavesItsStamps` without the second fix. `faults/sessions/resent_write_unstamps_a_session.py` shows it on real processes.

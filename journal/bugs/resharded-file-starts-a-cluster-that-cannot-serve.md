@@ -18,4 +18,4 @@ If row store 0 is drained, the first record puts the shards on the newest store 
 
 ## Test
 
-`SecondMoveTest.aNewClusterStartsOnTheRowStoreThatItsFileHasLeftInUse`, and `faults/resharded_file_starts_a_cluster_that_cannot_serve.py`.
+`SecondMoveTest.aNewClusterStartsOnTheRowStoreThatItsFileHasLeftInUse`, and `faults/reshard/resharded_file_starts_a_cluster_that_cannot_serve.py`.

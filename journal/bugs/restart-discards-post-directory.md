@@ -18,4 +18,4 @@ The verdict waits until the log has committed that entry or lacks it.
 
 ## Test
 
-`ArchivedLogTest.replicasThatRestartTogetherKeepTheirPostDirectories`, which fails on 199fe28. `faults/restart_discards_post_directory.py` passes.
+`ArchivedLogTest.replicasThatRestartTogetherKeepTheirPostDirectories`, which fails on 199fe28. `faults/replicas/restart_discards_post_directory.py` passes.

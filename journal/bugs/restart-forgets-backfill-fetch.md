@@ -28,4 +28,4 @@ A restart still loses the fetch since the last save, and the changes of a shard 
 ## Test
 
 `SavedFetchTest` cuts the power in the fetch, in the build and in a pause, fills the disk, and damages each kind of file. Each case fails on 0.5.0, and each move ends in a verification.
-`faults/restart_forgets_backfill_fetch.py` passes.
+`faults/move/restart_forgets_backfill_fetch.py` passes.

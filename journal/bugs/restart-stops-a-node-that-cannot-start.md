@@ -18,4 +18,4 @@ They read the node's gauge for a refused file, which older releases have too, so
 
 ## Test
 
-`DeploymentIT.leaveANodeThatCannotStartRunning`, and `faults/restart_stops_a_node_that_cannot_start.py`, which failed before and passes.
+`DeploymentIT.leaveANodeThatCannotStartRunning`, and `faults/operations/restart_stops_a_node_that_cannot_start.py`, which failed before and passes.

@@ -20,4 +20,4 @@ Cost: a control node is not ready during an election. One field in a message.
 
 ## Test
 
-`SlowMembersTest.aFollowerThatIsCutOffOneWayIsNotInTouch`, and `UnfitLeaderTest.aControlNodeThatItsPeersCannotReachIsNotReady`, which fails without the fix. `faults/restart_trusts_a_cut_off_control_node.py` passes.
+`SlowMembersTest.aFollowerThatIsCutOffOneWayIsNotInTouch`, and `UnfitLeaderTest.aControlNodeThatItsPeersCannotReachIsNotReady`, which fails without the fix. `faults/operations/restart_trusts_a_cut_off_control_node.py` passes.

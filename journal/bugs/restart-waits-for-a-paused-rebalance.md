@@ -24,4 +24,4 @@ No message has changed. A row node of an earlier release goes on with its replay
 ## Test
 
 `ChangingMachinesTest.aPauseStopsTheNewCopiesOfARebalanceButNoRepair` and `NodeCopiesTest.aCopyThatIsNotReadIsNotWaitedForWhileItIsPausedOrBlocked` fail without the fix.
-`faults/restart_waits_for_a_paused_rebalance.py` fails on 0.5.0 because the copies go on. Its log is too short to make the restart time out, and a wait with no end was not shown again.
+`faults/operations/restart_waits_for_a_paused_rebalance.py` fails on 0.5.0 because the copies go on. Its log is too short to make the restart time out, and a wait with no end was not shown again.

@@ -18,4 +18,4 @@ Before its stop the node only has to answer. A copy that serves nothing and is p
 
 ## Test
 
-`NodeCopiesTest`. Its classes are new, so the failure without the fix is that of `faults/restart_waits_for_the_node_itself.py`, which now passes.
+`NodeCopiesTest`. Its classes are new, so the failure without the fix is that of `faults/operations/restart_waits_for_the_node_itself.py`, which now passes.

@@ -27,5 +27,5 @@ And two control nodes then do follow a file without the token, which is the docu
 
 ## Test
 
-All three cases of `ReplacedMachineTest.oneVoteAgainstATokenKeepsNoGatewayFromServing` fail without the fix, as does `faults/restarted_control_node_keeps_a_gateway_at_503.py`.
+All three cases of `ReplacedMachineTest.oneVoteAgainstATokenKeepsNoGatewayFromServing` fail without the fix, as does `faults/reads/restarted_control_node_keeps_a_gateway_at_503.py`.
 `oneVoteEndsNoTokenThatACommandIsStillAdding` passed before it too.

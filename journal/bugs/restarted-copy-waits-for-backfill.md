@@ -20,4 +20,4 @@ A node that rebuilds both kinds from nothing now reads the log twice.
 
 ## Test
 
-`ServingFirstTest.aRestartedCopyThatServesGoesBeforeTheBackfill` fails on 0.4.0. `faults/restarted_copy_waits_for_backfill.py` passes, with the copy back in 4 s.
+`ServingFirstTest.aRestartedCopyThatServesGoesBeforeTheBackfill` fails on 0.4.0. `faults/stores/restarted_copy_waits_for_backfill.py` passes, with the copy back in 4 s.

@@ -19,4 +19,4 @@ A refilled side, whose control knows nothing, counts all the time before as behi
 
 ## Test
 
-`RefreshTest.gatewaysThatStartAfterAPartitionKnowOfIt` misses the post on 199fe28. `faults/restarted_gateway_forgets_time_behind.py` passes.
+`RefreshTest.gatewaysThatStartAfterAPartitionKnowOfIt` misses the post on 199fe28. `faults/reads/restarted_gateway_forgets_time_behind.py` passes.

@@ -20,4 +20,4 @@ This costs availability: such a gateway also believes a side that would lose to 
 
 ## Test
 
-`LeftBehindTest.aGatewayThatRestartsBesideALeaderlessControlHeedsTheNotices`, and `faults/restarted_gateway_of_an_abandoned_side_acknowledges_again.py`.
+`LeftBehindTest.aGatewayThatRestartsBesideALeaderlessControlHeedsTheNotices`, and `faults/refill/restarted_gateway_of_an_abandoned_side_acknowledges_again.py`.

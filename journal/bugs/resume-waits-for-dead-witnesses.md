@@ -18,4 +18,4 @@ An `idle` shard shows no verification. Its `detail` still says why it keeps its 
 
 ## Test
 
-`ServingListCopyTest.aShardThatWaitsForWitnessesShowsNoVerificationToWaitFor`, and `faults/resume_waits_for_the_dead_witnesses_of_a_rollback.py`.
+`ServingListCopyTest.aShardThatWaitsForWitnessesShowsNoVerificationToWaitFor`, and `faults/verification/resume_waits_for_the_dead_witnesses_of_a_rollback.py`.

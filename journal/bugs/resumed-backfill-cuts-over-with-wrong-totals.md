@@ -32,5 +32,5 @@ A total that 0.9.0 derived wrongly now fails a first move's verification, like a
 
 ## Test
 
-`RenewalTest`, three cases of `SecondMoveTest`, `SavedFetchPartsTest`, `StepChecksumsTest` and `faults/resumed_backfill_cuts_over_with_wrong_totals.py`. Eight of control's cases fail without the fix.
+`RenewalTest`, three cases of `SecondMoveTest`, `SavedFetchPartsTest`, `StepChecksumsTest` and `faults/move/resumed_backfill_cuts_over_with_wrong_totals.py`. Eight of control's cases fail without the fix.
 `RenewalTest.oldRowCopiesKeepARollbackFromAListCopyWithWrongTotals` is expected to fail.

@@ -18,4 +18,4 @@ The check always runs, and counts only logs that have served. That also covers `
 
 ## Test
 
-`SurvivorTest.theEmptyLogsOfARefillThatStandsStillHaveNeverServed` and `faults/resumed_lone_refill_serves_an_empty_side.py`.
+`SurvivorTest.theEmptyLogsOfARefillThatStandsStillHaveNeverServed` and `faults/refill/resumed_lone_refill_serves_an_empty_side.py`.

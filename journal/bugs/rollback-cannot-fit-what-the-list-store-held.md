@@ -18,4 +18,4 @@ Every list replay [keeps to its room](list-restart-fills-store.md) with referenc
 
 ## Test
 
-`HoldsAgainTest.aRollbackFitsWhatTheNodeHeld` fails on 0.4.0. `faults/rollback_cannot_fit_what_the_list_store_held.py` passes.
+`HoldsAgainTest.aRollbackFitsWhatTheNodeHeld` fails on 0.4.0. `faults/move/rollback_cannot_fit_what_the_list_store_held.py` passes.

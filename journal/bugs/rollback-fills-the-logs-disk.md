@@ -18,4 +18,4 @@ Every replay plans its spool from what is free beyond the log's 512 MiB, and goe
 
 ## Test
 
-`ServingFirstTest.aRollbackGoesInStepsThatLeaveTheLogItsDisk` fails on 0.4.0. `faults/rollback_fills_the_logs_disk.py` passes: the disk fell from 200 to 197 MiB.
+`ServingFirstTest.aRollbackGoesInStepsThatLeaveTheLogItsDisk` fails on 0.4.0. `faults/move/rollback_fills_the_logs_disk.py` passes: the disk fell from 200 to 197 MiB.

@@ -22,4 +22,4 @@ It now waits for that comparison, unless the move is paused, the source is lost 
 
 ## Test
 
-`SecondMoveTest.aTargetThatLosesItsDisksIsComparedWithTheSourceBeforeItServes`, `SecondMoveTest.aSourceThatLosesItsDisksAfterTheCutoverIsComparedBeforeItServes`, and `faults/rollback_serves_a_rebuilt_source_uncompared.py`.
+`SecondMoveTest.aTargetThatLosesItsDisksIsComparedWithTheSourceBeforeItServes`, `SecondMoveTest.aSourceThatLosesItsDisksAfterTheCutoverIsComparedBeforeItServes`, and `faults/reshard/rollback_serves_a_rebuilt_source_uncompared.py`.

@@ -22,4 +22,4 @@ No format changed. The cost is that a list node of 0.9.0 or 0.9.1 must also be u
 
 ## Test
 
-`ArbiterTest.aListNodeThatKnowsNoViewsHoldsUpOnlyTheRollback`, `ArbiterTest.aRollbackWithNoLiveRowCopyWaitsForAListNodeThatKnowsTheViews`, and `faults/rollback_to_a_list_node_that_missed_the_upgrade_stops_all_reads.py`.
+`ArbiterTest.aListNodeThatKnowsNoViewsHoldsUpOnlyTheRollback`, `ArbiterTest.aRollbackWithNoLiveRowCopyWaitsForAListNodeThatKnowsTheViews`, and `faults/move/rollback_to_a_list_node_that_missed_the_upgrade_stops_all_reads.py`.

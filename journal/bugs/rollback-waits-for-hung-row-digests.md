@@ -20,4 +20,4 @@ Such a rollback takes 50 s longer than in 0.5.0. A shorter wait would let a slow
 
 ## Test
 
-`faults/rollback_waits_for_hung_row_digests.py` fails without the first change, and `ArbiterTest.digestsThatHangHoldARollbackForAMinuteAtAnyLimit` without the second.
+`faults/move/rollback_waits_for_hung_row_digests.py` fails without the first change, and `ArbiterTest.digestsThatHangHoldARollbackForAMinuteAtAnyLimit` without the second.

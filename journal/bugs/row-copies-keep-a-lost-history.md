@@ -24,6 +24,6 @@ A stream of a copy from 0.4.0 has no checksum until its next event, and a log be
 
 ## Test
 
-`PutBackTest.rowCopiesThatAreAheadOfARestoredLogAreRebuilt`, which fails for a shorter, an equal and a longer log on 199fe28. `faults/row_copies_keep_a_lost_history.py` passes.
+`PutBackTest.rowCopiesThatAreAheadOfARestoredLogAreRebuilt`, which fails for a shorter, an equal and a longer log on 199fe28. `faults/old_disks/row_copies_keep_a_lost_history.py` passes.
 
 The planted bug that saves a position one step late now drops the checksums too. With them the product rebuilds the copy, and the test could not show that the checker finds a wrong answer.

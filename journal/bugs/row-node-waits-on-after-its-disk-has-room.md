@@ -18,4 +18,4 @@ The wait also ends once the disk has a sixteenth and 4 MiB more free than at the
 
 ## Test
 
-`RowStorageTest.aCopyThatLackedRoomTriesAgainOnceTheDiskHasGainedSome`, and `faults/row_node_waits_on_after_its_disk_has_room.py`.
+`RowStorageTest.aCopyThatLackedRoomTriesAgainOnceTheDiskHasGainedSome`, and `faults/stores/row_node_waits_on_after_its_disk_has_room.py`.

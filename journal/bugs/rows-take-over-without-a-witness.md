@@ -25,6 +25,6 @@ which is an outage without end when its data no longer fits, and that is a reaso
 ## Test
 
 `RelaysTest.aChunkThatIsDamagedOnItsWayIsFetchedAgain` and `aChunkThatIsDamagedAtItsRelayIsFetchedFromTheLog`. Both fail when nothing checks the sums.
-`faults/rows_take_over_without_a_witness.py` passes, and now also requires the takeover once the link is sound.
+`faults/verification/rows_take_over_without_a_witness.py` passes, and now also requires the takeover once the link is sound.
 
 The other scripts, and `DashboardIT`, need a copy that is built wrongly. Their link now swaps the text for one with the same CRC, which stands for a fault behind the check.

@@ -18,4 +18,4 @@ Each record ends with the time at which it was made. That also tells a control r
 
 ## Test
 
-`PutBackTest.noReadShowsAnAbandonedHistoryThatLooksLikeTheRightOne`, which fails if the time is always 0. `faults/running_nodes_keep_a_fork_of_equal_length.py` passes.
+`PutBackTest.noReadShowsAnAbandonedHistoryThatLooksLikeTheRightOne`, which fails if the time is always 0. `faults/old_disks/running_nodes_keep_a_fork_of_equal_length.py` passes.

@@ -18,4 +18,4 @@ The same.
 
 ## Test
 
-`HttpTest.onlyAnAnswerToAHeadThatWasReadCarriesASession` fails on 199fe28. `faults/session_is_wiped_by_414_and_431.py` passes.
+`HttpTest.onlyAnAnswerToAHeadThatWasReadCarriesASession` fails on 199fe28. `faults/sessions/session_is_wiped_by_414_and_431.py` passes.

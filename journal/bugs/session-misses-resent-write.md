@@ -21,4 +21,4 @@ It costs a last field in `Appended`. A log node of 0.4.0 sends none, so the fix 
 
 ## Test
 
-The simulation's `SessionsTest.aWriteThatIsResentToTheOtherSideIsInItsSession` gets 404 on 199fe28. `ReceiptTest`, for the lowered position, fails there too. `faults/session_misses_resent_write.py` passes.
+The simulation's `SessionsTest.aWriteThatIsResentToTheOtherSideIsInItsSession` gets 404 on 199fe28. `ReceiptTest`, for the lowered position, fails there too. `faults/sessions/session_misses_resent_write.py` passes.

@@ -18,4 +18,4 @@ The same.
 
 ## Test
 
-The simulation's `SessionsTest.aWriteThatIsResentToTheOtherSideIsInItsSession` fails on 199fe28. `faults/session_misses_write_confirmed_as_duplicate.py` passes.
+The simulation's `SessionsTest.aWriteThatIsResentToTheOtherSideIsInItsSession` fails on 199fe28. `faults/sessions/session_misses_write_confirmed_as_duplicate.py` passes.

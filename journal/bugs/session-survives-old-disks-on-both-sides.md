@@ -42,4 +42,4 @@ A token of release 0.5.0 holds only positions. One from before the disks went ba
 
 ## Test
 
-In the simulation's `SessionErasTest`, the cases with a loss get 200 without the fix, and `manyRestartsNeitherHideALossNorMakeOneUp` does so with a list of 16. `faults/session_survives_old_disks_on_both_sides.py` passes.
+In the simulation's `SessionErasTest`, the cases with a loss get 200 without the fix, and `manyRestartsNeitherHideALossNorMakeOneUp` does so with a list of 16. `faults/sessions/session_survives_old_disks_on_both_sides.py` passes.

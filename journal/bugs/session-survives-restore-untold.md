@@ -24,4 +24,4 @@ Both data centers put back from copies of their disks keep their lineages. That 
 
 ## Test
 
-The simulation's `SessionsTest.aSessionFromBeforeARestoreIsToldOnceHoweverLongTheNewLogIs` gets 200 on 199fe28. `SessionHistoryTest` covers the empty overlay. `faults/session_survives_restore_untold.py` passes.
+The simulation's `SessionsTest.aSessionFromBeforeARestoreIsToldOnceHoweverLongTheNewLogIs` gets 200 on 199fe28. `SessionHistoryTest` covers the empty overlay. `faults/sessions/session_survives_restore_untold.py` passes.

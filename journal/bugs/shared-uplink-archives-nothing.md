@@ -20,4 +20,4 @@ That first try archived only 12 MB of 45. A whole small segment fits in the sock
 
 ## Test
 
-`S3UploadTest`, and `faults/shared_uplink_archives_nothing.py`.
+`S3UploadTest`, and `faults/archive/shared_uplink_archives_nothing.py`.

@@ -18,4 +18,4 @@ Each node exports `feedshift_node_data_centers`, and the rule expects no second 
 
 ## Test
 
-A case in `deploy/alerts.test.yml`, and `faults/shipped_alerts_page_for_ever_in_a_lone_data_center.py`.
+A case in `deploy/alerts.test.yml`, and `faults/operations/shipped_alerts_page_for_ever_in_a_lone_data_center.py`.

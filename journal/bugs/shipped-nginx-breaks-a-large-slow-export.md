@@ -20,5 +20,5 @@ A slow reader now keeps the gateway's export open for the whole transfer, as it 
 
 ## Test
 
-`faults/shipped_proxies_serve_what_a_gateway_serves.py` has a case in which neither proxy may take an export far ahead of a paused reader. nginx fails it without the fix.
+`faults/proxies/shipped_proxies_serve_what_a_gateway_serves.py` has a case in which neither proxy may take an export far ahead of a paused reader. nginx fails it without the fix.
 The script that found the bug takes seven minutes, so it was not kept. It ran once on the fix, and passed.

@@ -18,4 +18,4 @@ A lower version is taken once it has been heard 75 times in a row, about six sec
 
 ## Test
 
-`PutBackTest.aStoppedSideGoesOnWithItsNewestDisks`, which fails on 199fe28. `faults/side_stays_stopped_after_its_newest_disks_return.py` passes.
+`PutBackTest.aStoppedSideGoesOnWithItsNewestDisks`, which fails on 199fe28. `faults/old_disks/side_stays_stopped_after_its_newest_disks_return.py` passes.

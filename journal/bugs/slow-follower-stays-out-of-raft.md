@@ -30,4 +30,4 @@ So it is a limit of the hardware, like a node that is down. What the product owe
 
 ## Test
 
-`SlowMembersTest.aFollowerThatFellBehindCatchesUpUnderLoad`, which fails with batches of 2 MiB. `faults/slow_log_disk_costs_only_its_own_replica.py` checks those three things on real processes.
+`SlowMembersTest.aFollowerThatFellBehindCatchesUpUnderLoad`, which fails with batches of 2 MiB. `faults/replicas/slow_log_disk_costs_only_its_own_replica.py` checks those three things on real processes.

@@ -22,5 +22,5 @@ So the repeats themselves stay slow on that disk: one of twelve got 503 in the s
 
 ## Test
 
-`faults/slow_reads_on_one_log_disk_stop_fresh_writes.py` failed twice without the fix. With it the slowest fresh write took 0.03 s.
+`faults/replicas/slow_reads_on_one_log_disk_stop_fresh_writes.py` failed twice without the fix. With it the slowest fresh write took 0.03 s.
 The simulation cannot show the bug, since its pools have no fixed number of threads.

@@ -21,4 +21,4 @@ A gateway cannot tell callers apart, so a flood of quick writes can still get wr
 
 ## Test
 
-`BodyMemoryTest.uploadsThatHoldTheWholeBudgetLeaveRoomForAModestWrite` gets 429 without the fix. `faults/slow_uploads_shut_out_other_writers.py` and `faults/parallel_import_refuses_other_writers.py` pass.
+`BodyMemoryTest.uploadsThatHoldTheWholeBudgetLeaveRoomForAModestWrite` gets 429 without the fix. `faults/overload/slow_uploads_shut_out_other_writers.py` and `faults/overload/parallel_import_refuses_other_writers.py` pass.

@@ -18,4 +18,4 @@ Every other turn goes to the write that has waited longest. A write keeps its tu
 
 ## Test
 
-`WriteFlowTest.smallerBulkWritesStarveNoLargerOneWhoseRefusalsSayWhatTheySaved` fails on 199fe28. `faults/small_batches_starve_a_larger_one.py` passes.
+`WriteFlowTest.smallerBulkWritesStarveNoLargerOneWhoseRefusalsSayWhatTheySaved` fails on 199fe28. `faults/overload/small_batches_starve_a_larger_one.py` passes.

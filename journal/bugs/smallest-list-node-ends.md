@@ -18,4 +18,4 @@ A step that is far behind fetches one partition at a time for each 32 MiB of hea
 
 ## Test
 
-`SmallNodesTest` fails on 0.4.0. `faults/smallest_list_node_ends.py` failed with only the first change, and passes with both.
+`SmallNodesTest` fails on 0.4.0. `faults/stores/smallest_list_node_ends.py` failed with only the first change, and passes with both.

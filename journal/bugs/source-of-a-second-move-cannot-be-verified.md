@@ -18,4 +18,4 @@ While all target shards are idle, the command goes to the source's shards, and `
 
 ## Test
 
-`SecondMoveTest.theSourceIsVerifiedWhileTheTargetIsIdle`, `MigrationStatusTest.aVerificationFollowsTheSourceWhileTheTargetIsIdle`, and `faults/source_of_a_second_move_cannot_be_verified.py`.
+`SecondMoveTest.theSourceIsVerifiedWhileTheTargetIsIdle`, `MigrationStatusTest.aVerificationFollowsTheSourceWhileTheTargetIsIdle`, and `faults/reshard/source_of_a_second_move_cannot_be_verified.py`.

@@ -18,4 +18,4 @@ A pull succeeds only if the newest known cut holds, in every partition, what had
 
 ## Test
 
-`PartialOutageTest.theSidesArePartedWhileTheOthersCutsLeaveOutAPartition`, and `faults/split_inside_one_side_stops_the_other_sides_reads.py`.
+`PartialOutageTest.theSidesArePartedWhileTheOthersCutsLeaveOutAPartition`, and `faults/links/split_inside_one_side_stops_the_other_sides_reads.py`.

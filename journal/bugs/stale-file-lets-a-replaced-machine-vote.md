@@ -29,4 +29,4 @@ Cost: three optional fields in the cluster file, which older releases refuse, so
 
 ## Test
 
-`ReplacedMachineTest.anOlderFileGivesAGroupNoSecondMajority` gives the old file to a node that runs, restarts or has an empty disk, after the command and after a hand edit. `RosterTest` has the rules, and the simulation's random faults now include `REPLACE`. With `Roster.meeting` and `whyOlder` doing nothing, as before, all six cases fail: the misled node crashes in MicroRaft, as it did on real processes, or the old machine runs on. `faults/stale_file_lets_a_replaced_machine_vote.py` passes.
+`ReplacedMachineTest.anOlderFileGivesAGroupNoSecondMajority` gives the old file to a node that runs, restarts or has an empty disk, after the command and after a hand edit. `RosterTest` has the rules, and the simulation's random faults now include `REPLACE`. With `Roster.meeting` and `whyOlder` doing nothing, as before, all six cases fail: the misled node crashes in MicroRaft, as it did on real processes, or the old machine runs on. `faults/replicas/stale_file_lets_a_replaced_machine_vote.py` passes.

@@ -20,4 +20,4 @@ What remains: a process of 0.4.0 that was replaced before the upgrade and still 
 
 ## Test
 
-`ReplacedMachineTest.oneNodesFileDoesNotOustAMachineThatTheOthersAdmit`. `faults/stale_file_ousts_a_node_replaced_before_the_upgrade.py` failed before and passes.
+`ReplacedMachineTest.oneNodesFileDoesNotOustAMachineThatTheOthersAdmit`. `faults/replicas/stale_file_ousts_a_node_replaced_before_the_upgrade.py` failed before and passes.

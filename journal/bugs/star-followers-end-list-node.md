@@ -18,4 +18,4 @@ A batch holds up to 16,384 pairs, and is refilled in the middle of a followee. F
 
 ## Test
 
-`LopsidedDataTest.oneUsersFollowersAreJoinedAsTheyAreRead` fails on 0.4.0. `DerivationTest` checks the pieces against the model, since its smallest workspaces take one pair at a time. `faults/star_followers_end_list_node.py` passes.
+`LopsidedDataTest.oneUsersFollowersAreJoinedAsTheyAreRead` fails on 0.4.0. `DerivationTest` checks the pieces against the model, since its smallest workspaces take one pair at a time. `faults/stores/star_followers_end_list_node.py` passes.

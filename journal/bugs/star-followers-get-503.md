@@ -18,4 +18,4 @@ Reads within eight times the usual budget have a queue of their own, with 128 pl
 
 ## Test
 
-`LongReadsTest.manyFollowersOfManyStarsAreServedTogether` fails without the fix. `faults/star_followers_get_503.py` passes.
+`LongReadsTest.manyFollowersOfManyStarsAreServedTogether` fails without the fix. `faults/stores/star_followers_get_503.py` passes.

@@ -20,4 +20,4 @@ A later test of the core, by a model, got round it with `verify`, `rollback` and
 
 ## Test
 
-`ServingListCopyTest.wrongRowCopiesDoNotTakeOverDuringThatReplay`, and `faults/start_after_a_mismatch_lets_wrong_rows_take_over.py`. For the way round it, `aVerificationDoesNotLiftTheWaitForThatReplay` and `faults/verify_lifts_the_wait_for_a_list_copys_replay.py`.
+`ServingListCopyTest.wrongRowCopiesDoNotTakeOverDuringThatReplay`, and `faults/verification/start_after_a_mismatch_lets_wrong_rows_take_over.py`. For the way round it, `aVerificationDoesNotLiftTheWaitForThatReplay` and `faults/verification/verify_lifts_the_wait_for_a_list_copys_replay.py`.

@@ -18,4 +18,4 @@ Both commands acted on the finished shards of the earlier move, and never compar
 
 ## Test
 
-`MigrationStatusTest.onlyAMoveThatIsOverAwaitsTheOpeningOfTheNext`, `AdminTest.aStartWaitsUntilControlHasOpenedTheMoveInTheGatewaysFile`, and `faults/start_succeeds_before_the_second_move_is_open.py`.
+`MigrationStatusTest.onlyAMoveThatIsOverAwaitsTheOpeningOfTheNext`, `AdminTest.aStartWaitsUntilControlHasOpenedTheMoveInTheGatewaysFile`, and `faults/reshard/start_succeeds_before_the_second_move_is_open.py`.

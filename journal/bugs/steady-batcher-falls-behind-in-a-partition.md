@@ -31,4 +31,4 @@ A caller whose requests were bulk writes before the partition cannot be told fro
 
 ## Test
 
-`WriteFlowTest.aSteadyCallerWhoseRequestsGrowIntoBulkWritesKeepsItsUsualRate`, two cases of `LiveBatchesTest`, and `faults/steady_batcher_falls_behind_in_a_partition.py`.
+`WriteFlowTest.aSteadyCallerWhoseRequestsGrowIntoBulkWritesKeepsItsUsualRate`, two cases of `LiveBatchesTest`, and `faults/overload/steady_batcher_falls_behind_in_a_partition.py`.

@@ -30,4 +30,4 @@ An introduction has two more fields at its end.
 ## Test
 
 `PairingTest` tries every order of seven steps. `AbandonedSideTest.aSideThatHasStoppedConfirmsNoDisks` runs whole nodes.
-The scripts are `faults/abandoned_side_vouches_for_the_survivors_old_disks.py` and `faults/side_from_before_a_refill_vouches_for_old_disks.py`.
+The scripts are `faults/refill/abandoned_side_vouches_for_the_survivors_old_disks.py` and `faults/refill/side_from_before_a_refill_vouches_for_old_disks.py`.

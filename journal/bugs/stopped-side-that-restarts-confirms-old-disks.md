@@ -18,4 +18,4 @@ A replica gives no introduction, and does not count its side as serving, until i
 
 ## Test
 
-`SurvivorTest.aStoppedSideThatRestartsConfirmsNoDisks` and `faults/stopped_side_that_restarts_vouches_for_old_disks.py`.
+`SurvivorTest.aStoppedSideThatRestartsConfirmsNoDisks` and `faults/old_disks/stopped_side_that_restarts_vouches_for_old_disks.py`.

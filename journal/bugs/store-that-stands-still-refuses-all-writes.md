@@ -22,4 +22,4 @@ Writes may wait up to about 4 s when a standstill begins. Control says that the 
 
 ## Test
 
-Two cases in `SlowShardTest`, and `WriteFlowTest.aLagThatControlExcusesHoldsNobody`. The scripts are `faults/one_stuck_list_node_refuses_all_writes.py` and `faults/one_partitions_outage_refuses_all_writes.py`.
+Two cases in `SlowShardTest`, and `WriteFlowTest.aLagThatControlExcusesHoldsNobody`. The scripts are `faults/stores/one_stuck_list_node_refuses_all_writes.py` and `faults/replicas/one_partitions_outage_refuses_all_writes.py`.

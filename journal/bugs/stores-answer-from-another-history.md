@@ -31,7 +31,7 @@ A read's call grows by about 20 bytes. Each copy asks each log partition once in
 ## Test
 
 `ChangedLogTest.aStoreThatCannotProveItsHistoryAnswersNothing` and `ReadServiceTest.aCutWithTheSameNumberAndOtherPositionsIsNotAnswered`. On real processes:
-`faults/row_nodes_answer_a_reused_cut_number_after_a_restore.py`, `faults/row_nodes_answer_from_a_longer_abandoned_history.py` and `faults/draining_row_node_answers_from_an_abandoned_history.py`.
+`faults/old_disks/row_nodes_answer_a_reused_cut_number_after_a_restore.py`, `faults/refill/row_nodes_answer_from_a_longer_abandoned_history.py` and `faults/refill/draining_row_node_answers_from_an_abandoned_history.py`.
 
 The new calls changed the simulation's draws, and `LostListNodeTest` failed. It also failed with 4 of 20 other seeds without them, whenever all builds had begun before the loss. It now holds two row nodes back until then.
 It passed with 12 of 12 seeds, and failed with all 12 when plans let no build give way.

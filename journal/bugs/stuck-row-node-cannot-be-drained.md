@@ -20,4 +20,4 @@ A replay that stands still in its build is not noticed, since a build shows no p
 
 ## Test
 
-`EndlessWaitsTest.aRowNodeThatStandsStillCanBeDrained`, and two cases of `blocked`. All fail on 199fe28. `faults/stuck_row_node_cannot_be_drained.py` passes.
+`EndlessWaitsTest.aRowNodeThatStandsStillCanBeDrained`, and two cases of `blocked`. All fail on 199fe28. `faults/stores/stuck_row_node_cannot_be_drained.py` passes.

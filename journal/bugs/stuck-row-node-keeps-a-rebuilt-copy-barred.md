@@ -18,4 +18,4 @@ The same.
 
 ## Test
 
-`EndlessWaitsTest.aRowNodeThatStandsStillKeepsNoRebuiltCopyBarred`. On 199fe28 it never ends. `faults/stuck_row_node_keeps_a_rebuilt_copy_barred.py` passes.
+`EndlessWaitsTest.aRowNodeThatStandsStillKeepsNoRebuiltCopyBarred`. On 199fe28 it never ends. `faults/verification/stuck_row_node_keeps_a_rebuilt_copy_barred.py` passes.

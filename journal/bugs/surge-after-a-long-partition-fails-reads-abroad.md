@@ -32,4 +32,4 @@ Holding it in the partition would mean refusals during an outage of any length. 
 
 ## Test
 
-`LiveBatchesTest.theEndOfALongPartitionHoldsASurgeButNotTheTrafficThatGrewInIt` and the case after it. `faults/surge_after_a_long_partition_fails_reads_abroad.py` shows it on real processes.
+`LiveBatchesTest.theEndOfALongPartitionHoldsASurgeButNotTheTrafficThatGrewInIt` and the case after it. `faults/overload/surge_after_a_long_partition_fails_reads_abroad.py` shows it on real processes.

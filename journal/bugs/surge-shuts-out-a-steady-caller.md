@@ -34,4 +34,4 @@ Imports in a partition keep [their weights](import-that-turns-dear-delays-others
 
 ## Test
 
-`LiveBatchesTest.aSurgeNeitherRefusesNorHoldsUpASteadyCaller` and the cases after it. In `faults/surge_of_smaller_batches_shuts_out_a_steady_caller.py` the app now gets forty 200s, and the surge no 429.
+`LiveBatchesTest.aSurgeNeitherRefusesNorHoldsUpASteadyCaller` and the cases after it. In `faults/overload/surge_of_smaller_batches_shuts_out_a_steady_caller.py` the app now gets forty 200s, and the surge no 429.

@@ -18,4 +18,4 @@ The survey reads only the files below the first memory run. The flush that follo
 
 ## Test
 
-`SurveyTest` reports the damage on 0.4.0. `faults/survey_erases_sound_row_copies.py` passes.
+`SurveyTest` reports the damage on 0.4.0. `faults/stores/survey_erases_sound_row_copies.py` passes.

@@ -18,4 +18,4 @@ It asks control whether a side is abandoned, and leaves that side out. Machines 
 
 ## Test
 
-`RowStoreChangesTest.anAbandonedDataCenterNeedsNoMachinesAndKeepsItsStore`, and `faults/survivor_cannot_reshard.py`.
+`RowStoreChangesTest.anAbandonedDataCenterNeedsNoMachinesAndKeepsItsStore`, and `faults/reshard/survivor_cannot_reshard.py`.

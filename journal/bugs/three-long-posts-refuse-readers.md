@@ -20,4 +20,4 @@ At first only a read whose turn had come took the hint, so really large pages we
 
 ## Test
 
-`ReadLimitsTest.aFewLongPostsOnTopDoNotMakeAPageLarge` fails on 199fe28. `faults/three_long_posts_refuse_readers.py` passes.
+`ReadLimitsTest.aFewLongPostsOnTopDoNotMakeAPageLarge` fails on 199fe28. `faults/overload/three_long_posts_refuse_readers.py` passes.

@@ -23,4 +23,4 @@ While that promise holds, a flipped bit before a true cut, or a few arbitrary by
 
 ## Test
 
-`InputFilesTest.noBytesAfterACutInAGzipMemberGiveOutAGarbledEvent`, and `faults/torn_gzip_piece_before_the_next_saves_a_garbled_event.py`. Both fail without the fix.
+`InputFilesTest.noBytesAfterACutInAGzipMemberGiveOutAGarbledEvent`, and `faults/importing/torn_gzip_piece_before_the_next_saves_a_garbled_event.py`. Both fail without the fix.

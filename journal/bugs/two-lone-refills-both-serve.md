@@ -20,4 +20,4 @@ The first try changed only `Precedence`. One side stopped, but its refill drew a
 
 ## Test
 
-`SurvivorTest.oneOfTwoLoneSidesStopsAlthoughBothForgotTheOthersLineage`, and `faults/two_lone_refills_serve_side_by_side.py`.
+`SurvivorTest.oneOfTwoLoneSidesStopsAlthoughBothForgotTheOthersLineage`, and `faults/refill/two_lone_refills_serve_side_by_side.py`.

@@ -23,4 +23,4 @@ A build now needs 256 MiB more than it writes, and a passing disk fault on a nod
 ## Test
 
 `ViewRoomTest.aViewThatDoesNotFitLeavesTheWayBackItsMemory` and `ViewRoomTest.aViewThatIsNotDoneGivesItsDiskBack`.
-The scripts are `faults/unfit_view_takes_the_way_back.py` and `faults/unfit_view_fills_the_serving_row_disks.py`.
+The scripts are `faults/views/unfit_view_takes_the_way_back.py` and `faults/views/unfit_view_fills_the_serving_row_disks.py`.

@@ -19,4 +19,4 @@ The command exits with 4 if a source shard had a mismatch. A verification now ta
 
 ## Test
 
-`SecondMoveTest.aVerificationWaitsForTheSourcesSlowestCopy`, `MigrationStatusTest.aVerificationFailsIfTheSourcesCopiesDifferedOnTheWay`, and `faults/verify_passes_a_wrong_source_copy.py`.
+`SecondMoveTest.aVerificationWaitsForTheSourcesSlowestCopy`, `MigrationStatusTest.aVerificationFailsIfTheSourcesCopiesDifferedOnTheWay`, and `faults/reshard/verify_passes_a_wrong_source_copy.py`.

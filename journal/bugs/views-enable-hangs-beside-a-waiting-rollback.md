@@ -18,4 +18,4 @@ Such a shard is verified for as long as the row store serves it. The rollback do
 
 ## Test
 
-`ViewScenariosTest.aViewIsVerifiedWhileARollbackWaitsForMemory`, and `faults/views_enable_hangs_beside_a_waiting_rollback.py`.
+`ViewScenariosTest.aViewIsVerifiedWhileARollbackWaitsForMemory`, and `faults/views/views_enable_hangs_beside_a_waiting_rollback.py`.

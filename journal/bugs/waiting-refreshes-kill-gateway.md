@@ -22,4 +22,4 @@ and the queue has 1 MiB that such reads cannot fill. In the same run none of 121
 
 ## Test
 
-`ReadLimitsTest.waitingRefreshesAreBoundedByTheirBytesAndLeaveRoomForOthers` fails on 199fe28, and `refreshesOfABusyFeedLeaveRoomInTheQueue` covers the queue. `faults/waiting_refreshes_kill_gateway.py` passes.
+`ReadLimitsTest.waitingRefreshesAreBoundedByTheirBytesAndLeaveRoomForOthers` fails on 199fe28, and `refreshesOfABusyFeedLeaveRoomInTheQueue` covers the queue. `faults/overload/waiting_refreshes_kill_gateway.py` passes.

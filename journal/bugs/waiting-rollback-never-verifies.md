@@ -19,4 +19,4 @@ A reader of this fix saw that `verify` did nothing for a held shard whose rollba
 
 ## Test
 
-`EndlessWaitsTest.rebuiltCopiesAreVerifiedWhileARollbackWaits`. On 199fe28 the first rebuilt copy stays barred. `faults/waiting_rollback_never_verifies.py` passes.
+`EndlessWaitsTest.rebuiltCopiesAreVerifiedWhileARollbackWaits`. On 199fe28 the first rebuilt copy stays barred. `faults/verification/waiting_rollback_never_verifies.py` passes.

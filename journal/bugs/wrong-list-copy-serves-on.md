@@ -46,5 +46,5 @@ Replaying the row copies without an operator was weighed. It would destroy the e
 
 ## Test
 
-`ServingListCopyTest`, and `faults/wrong_list_copy_serves_on_after_a_rollback.py`. `aListNodeThatAlwaysBuildsWronglyLosesItsReads` shows the bar. `aWrongListCopyDoesNotServeWhileNoRowCopyIsLive` shows the second thing that is left, and is expected to fail.
+`ServingListCopyTest`, and `faults/verification/wrong_list_copy_serves_on_after_a_rollback.py`. `aListNodeThatAlwaysBuildsWronglyLosesItsReads` shows the bar. `aWrongListCopyDoesNotServeWhileNoRowCopyIsLive` shows the second thing that is left, and is expected to fail.
 `Bench` required a holder in the serving store at every step. It now excuses a list copy from the verdict against it until it is a holder again.

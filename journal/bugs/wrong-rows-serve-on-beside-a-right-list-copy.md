@@ -32,7 +32,7 @@ Nothing new is recorded: a new leader begins again with the list copy.
 ## Test
 
 `ArbiterTest` checks at every step that no wrong copy is readable, also under random commands and changes of leader. With the control of 7803ca8, 25 of its 29 cases fail.
-`faults/wrong_rows_serve_on_beside_a_right_list_copy.py` passes, and now also requires right pages within 20 s.
+`faults/verification/wrong_rows_serve_on_beside_a_right_list_copy.py` passes, and now also requires right pages within 20 s.
 
 Nine tests relied on a mismatch that lasts, or on the row copies serving through it:
 

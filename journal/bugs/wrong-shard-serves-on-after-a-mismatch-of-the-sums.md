@@ -19,4 +19,4 @@ All reads of the data center then stop until the log has decided, as the documen
 
 ## Test
 
-`SecondMoveTest.aMismatchOfTheSumsBarsEveryShardAtOnce`, and `faults/wrong_shard_serves_on_after_a_mismatch_of_the_sums.py`.
+`SecondMoveTest.aMismatchOfTheSumsBarsEveryShardAtOnce`, and `faults/reshard/wrong_shard_serves_on_after_a_mismatch_of_the_sums.py`.

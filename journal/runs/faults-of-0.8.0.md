@@ -27,18 +27,18 @@ Two more checks passed on 9e49a52d:
 ## The purge that never ended
 
 Once writes had stopped, a purge on the row store never ended, and row files kept the deleted texts. Purges under load ended, which hid it.
-`faults/purge_of_a_quiet_cluster_never_ends.py` fails on db99b35e, passes there while writes go on, and passes on 89b0e653.
+`faults/erasure/purge_of_a_quiet_cluster_never_ends.py` fails on db99b35e, passes there while writes go on, and passes on 89b0e653.
 
 ## Two bugs in the merged code
 
 Each script failed in both of its runs on 9e49a52d, and its control passed. Neither bug gives a wrong answer.
 
 **A gateway that starts after a heal refuses reads until the catch-up ends.** `Freshness` counts the sides as parted only if that gateway saw the link fail.
-`faults/gateway_started_in_a_catch_up_refuses_reads.py` slows a list node with signals, which gave catch-ups of 14 and 24 s. The new gateway refused all 13 and all 48 reads that its sibling served.
+`faults/reads/gateway_started_in_a_catch_up_refuses_reads.py` slows a list node with signals, which gave catch-ups of 14 and 24 s. The new gateway refused all 13 and all 48 reads that its sibling served.
 One that restarted just before the heal refused none of 22.
 
 **A backup does not restore at the first try if an erased post's delete is a rival.** `Importer` sends erased lines before it settles rivals, so the cluster lacks the delete and answers 400.
-The rivals are still saved afterwards, so a second import succeeds. `faults/import_fails_when_an_erased_posts_delete_is_a_rival.py` shows it, and passes without the purge.
+The rivals are still saved afterwards, so a second import succeeds. `faults/importing/import_fails_when_an_erased_posts_delete_is_a_rival.py` shows it, and passes without the purge.
 
 ## Two leads that reading weakened
 

@@ -4,7 +4,7 @@
 
 Each run had real processes on four busy cores, and often two faults at once. Purges followed each other throughout, and clusters with a list store got random commands of the move.
 
-The load is `faults/towns_lib.py`, which shares no code with the product. A *town* is eight users and three restaurants that only one thread writes for, so its model knows the saved events exactly.
+The load is `faults/lib/towns_lib.py`, which shares no code with the product. A *town* is eight users and three restaurants that only one thread writes for, so its model knows the saved events exactly.
 A read in its session must equal the model. A read without one must show an actor all their own writes, and show others an ever longer beginning of them.
 It also sends repeats, conflicts, and one identity to both sides at once. At the end it reads every feed on each store, and compares the export with what was saved.
 
@@ -36,10 +36,10 @@ In `dev`, lists of 25,000 likers, followers and followed users were exact with e
 ## Three bugs, all fixed
 
 **A bulk write ended a gateway that had just started, in a cluster without list nodes.** Until a gateway has fetched a cut, it assumes the list store's epochs, and `FanOutSampler` took the first node of that empty route.
-A client that retried 500 events ended `dev` of 0.8.0 at each of six starts. `faults/bulk_write_ends_a_gateway_that_starts.py` shows it, and passes there with small batches.
+A client that retried 500 events ended `dev` of 0.8.0 at each of six starts. `faults/overload/bulk_write_ends_a_gateway_that_starts.py` shows it, and passes there with small batches.
 
 **Two sides that abandoned each other in a partition both served after the heal,** without each other's events and without `Feedshift-Behind`. `Pairing` stopped listening to a peer that it had abandoned.
-`faults/sides_that_abandon_each_other_both_serve.py` failed twice on 6508335a, passed there with one `abandon`, and passes on 04f6c31e. The bug was in no release.
+`faults/refill/sides_that_abandon_each_other_both_serve.py` failed twice on 6508335a, passed there with one `abandon`, and passes on 04f6c31e. The bug was in no release.
 
 **`purge` could not be used with one data center.** In 0.8.0 it asked for `--dc`, a flag that it lacked.
 

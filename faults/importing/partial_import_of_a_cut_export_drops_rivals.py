@@ -12,10 +12,11 @@ import os
 
 from backup_lib import CONTROL, must, set_up
 from fs import Cluster, launcher, verdict
+from paths import FIXTURES
 
 bin = launcher()
 with set_up(), Cluster(bin, "--memory-gb", "4.5") as c:
-    whole = gzip.open(os.path.join(os.path.dirname(os.path.abspath(__file__)), "export_with_rivals.ndjson.gz")).read()
+    whole = gzip.open(os.path.join(FIXTURES, "export_with_rivals.ndjson.gz")).read()
     lines = whole.split(b"\n")[:-1]
     path = os.path.join(c.top, "cut.ndjson")
     with open(path, "wb") as f:

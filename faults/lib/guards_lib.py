@@ -1,26 +1,28 @@
-"""What the scripts about clients, proxies and `dev` share."""
+"""What the scripts about stress, bad input and guards share."""
 
+import collections
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import shutil
 import signal
 import subprocess
 import tempfile
+import threading
+import time
 
 import fs
-from clients_lib import java
 from fs import until
 from operator_lib import SetUp
-from proxy_lib import listens, nginx
-
-HERE = os.path.dirname(os.path.abspath(__file__))
+from paths import ROOT
+from proxy_lib import listens
 
 
 def shipped(bin, path):
     """A file of the launcher's release or checkout."""
-    for top in os.path.dirname(os.path.dirname(bin)), os.path.dirname(os.path.dirname(os.path.abspath(fs.__file__))):
+    for top in os.path.dirname(os.path.dirname(bin)), ROOT:
         if os.path.exists(os.path.join(top, path)):
             return os.path.join(top, path)
     raise SetUp("there is no " + path)
@@ -28,7 +30,7 @@ def shipped(bin, path):
 
 @contextlib.contextmanager
 def folder():
-    top = tempfile.mkdtemp(prefix="fsapps-")
+    top = tempfile.mkdtemp(prefix="fsguards-")
     try:
         yield top
     finally:
@@ -45,40 +47,6 @@ def running(command, port=None, **more):
     finally:
         process.kill()
         process.wait()
-
-
-def typescript(bin, top):
-    """Packs and installs the TypeScript client as docs/typescript.md says, and gives the app's folder.
-
-    Without a network, npm's cache must have the compiler: run `npm ci` in typescript/ once. APPS_NODE_APP names a folder that has the client already.
-    """
-    if os.environ.get("APPS_NODE_APP"):
-        return os.environ["APPS_NODE_APP"]
-    source, app = os.path.join(top, "typescript"), os.path.join(top, "app")
-    shutil.copytree(shipped(bin, "typescript"), source, ignore=shutil.ignore_patterns("node_modules", "dist", "*.tgz"))
-    os.mkdir(app)
-    steps = "(npm ci --offline --no-audit || npm ci) && npm pack && cd ../app && echo {} > package.json && npm install --offline --no-audit ../typescript/*.tgz"
-    r = subprocess.run(steps, shell=True, cwd=source, capture_output=True, text=True, timeout=150)
-    if r.returncode:
-        raise SetUp("the client could not be packed: " + r.stderr[-600:])
-    return app
-
-
-def node(app, program, *args, timeout=150, flags=(), **env):
-    """Runs a program, which prints JSON as its last line."""
-    r = subprocess.run(
-        ["node", *flags, "--input-type=module", "-e", program, "--", *args],
-        cwd=app,
-        capture_output=True,
-        text=True,
-        timeout=timeout,
-        env=dict(os.environ, **env),
-    )
-    if r.returncode:
-        raise SetUp("the Node program failed: " + r.stderr[-1500:])
-    *said, last = r.stdout.strip().split("\n")
-    print(*said, sep="\n", flush=True)
-    return json.loads(last)
 
 
 class Dev:
@@ -151,41 +119,76 @@ class Dev:
                 raise SetUp("could not save: %r" % (self.post(events[i : i + step])[:2],))
 
 
-def side(dc):
-    """Two gateways, and three nodes with all else."""
-    return ["%sg%d %s 1 gateway" % (dc[0], i, dc) for i in (1, 2)] + ["%s%d %s 1 log,control,row" % (dc[0], i, dc) for i in (1, 2, 3)]
+class Writers:
+    """An app's servers at one address: each saves one new post at a time, at a steady rate, and does not repeat a failed one."""
 
+    def __init__(self, c, gateway, actors, threads=8, pause=0.08):
+        self.calls, self.is_over, self.end = [], False, time.time() + 300
+        self.threads = [threading.Thread(target=self.work, args=(c, gateway, actors, k, pause), daemon=True) for k in range(threads)]
 
-FLAGS = "--partitions", "1", "--shards", "2", "--store", "row"
+    def work(self, c, gateway, actors, k, pause):
+        conn, token, n = c.connect(gateway), c.token(), 0
+        while not self.is_over and time.time() < self.end:
+            n += 1
+            began, actor = time.time(), actors[k % len(actors)]
+            status, answer, _ = c.call(gateway, "POST", "/v1/events", fs.checkin(actor, 10**6 * (k + 1) + n), token=token, conn=conn)
+            self.calls.append((began, time.time() - began, actor, status, answer))
+            time.sleep(pause)
+
+    def __enter__(self):
+        for thread in self.threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.is_over = True
+        for thread in self.threads:
+            thread.join()
+
+    def statuses(self, since, actors=None):
+        return dict(collections.Counter(call[3] for call in list(self.calls) if call[0] >= since and (actors is None or call[2] in actors)))
 
 
 @contextlib.contextmanager
-def shipped_proxy(c, kind, extra=lambda text: text):
-    """Runs deploy/haproxy.cfg or deploy/nginx.conf before the east, with only addresses and certificates put in, and gives its URL."""
-    tls, gateways, port = c.file["gateway_tls"], c.names("east", "gateway"), c.port + 3000 + (kind == "nginx")
-    address = "%s:%d" % (c.node(gateways[0])["host"], port)
+def shipped_haproxy(c):
+    """Runs deploy/haproxy.cfg before the east's two gateways, with only addresses and certificates put in, and gives its URL."""
+    tls, gateways = c.file["gateway_tls"], c.names("east", "gateway")
+    address = "%s:%d" % (c.node(gateways[0])["host"], c.port + 3000)
     c.put(c.top + "/feedshift-authority.pem", tls["authority"])
     c.put(c.top + "/feedshift.pem", tls["certificate"] + tls["key"])
-    with open(shipped(c.bin, "deploy/nginx.conf" if kind == "nginx" else "deploy/haproxy.cfg")) as f:
-        text = f.read().replace("/etc/" + kind, c.top)
+    with open(shipped(c.bin, "deploy/haproxy.cfg")) as f:
+        text = f.read().replace("/etc/haproxy", c.top).replace("bind :8400", "bind " + address)
     for number, name in enumerate(gateways, 1):
         text = text.replace("10.1.0.%d:8400" % number, c.node(name)["url"].split("//")[1])
     if "10.1.0." in text:
         raise SetUp("the file names another address")
-    if kind == "nginx":
-        process = nginx(c, port, extra(text.replace("listen 8400", "listen 127.0.0.1:%d ssl; listen %s" % (port, address))))
-    else:
-        c.put(c.top + "/haproxy.cfg", extra(text.replace("bind :8400", "bind " + address)))
-        process = running(["haproxy", "-f", c.top + "/haproxy.cfg"], stderr=subprocess.DEVNULL)
-    with process:
+    c.put(c.top + "/haproxy.cfg", text)
+    with running(["haproxy", "-f", c.top + "/haproxy.cfg"], stderr=subprocess.DEVNULL):
         if not until(lambda: c.get("https://" + address, "/readyz")[0] == 200, 30):
-            raise SetUp(kind + " does not answer")
+            raise SetUp("HAProxy does not answer")
         yield "https://" + address
 
 
-def java_calls(bin, *args):
-    """Runs apps_Calls.java with the release's client."""
-    r = subprocess.run([*java(bin, os.path.join(HERE, "apps_Calls.java")), *args], capture_output=True, text=True, timeout=150)
-    if r.returncode:
-        raise SetUp("the Java program failed: " + r.stderr[-1500:])
-    return json.loads(r.stdout.strip().split("\n")[-1])
+def mix(value):
+    """`Bytes.mix`, which docs/formats/views.md names."""
+    all = 2**64 - 1
+    value = (value + 0x9E3779B97F4A7C15) & all
+    value = ((value ^ value >> 30) * 0xBF58476D1CE4E5B9) & all
+    value = ((value ^ value >> 27) * 0x94D049BB133111EB) & all
+    return value ^ value >> 31
+
+
+def likes_by_one_user(collide):
+    """Valid likes without end, each of another author's post. If they collide, mix(author) + id is the same for all."""
+    for author in itertools.count(1000):
+        id = ((0 if collide else mix(author + 2**40)) - mix(author)) % 2**64
+        if id < 2**63:
+            yield {"id": author, "actor": 5, "time": fs.T0, "type": "like", "post": {"author": author, "id": str(id)}}
+
+
+def unmix(value):
+    """The inverse of `mix`."""
+    all = 2**64
+    value = (value ^ value >> 31 ^ value >> 62) * pow(0x94D049BB133111EB, -1, all) % all
+    value = (value ^ value >> 27 ^ value >> 54) * pow(0xBF58476D1CE4E5B9, -1, all) % all
+    return ((value ^ value >> 30 ^ value >> 60) - 0x9E3779B97F4A7C15) % all

@@ -8,6 +8,7 @@ import sys
 import time
 
 from fs import until
+from paths import FIXTURES
 
 EIO = 5
 CONTROL = len(sys.argv) > 2 and sys.argv[2] == "control"
@@ -31,7 +32,7 @@ class Disks:
 
     def __init__(self, cluster):
         shim = os.path.join(cluster.top, "diskfault.so")
-        source = os.path.join(os.path.dirname(os.path.abspath(__file__)), "diskfault.c")
+        source = os.path.join(FIXTURES, "diskfault.c")
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
         self.file = os.path.join(cluster.top, "rules")
         self.env = cluster.env = {"LD_PRELOAD": shim, "DISKFAULT_RULES": self.file}

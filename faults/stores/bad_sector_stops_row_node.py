@@ -11,13 +11,14 @@ import os
 import subprocess
 
 from fs import Cluster, checkin, launcher, until, verdict
+from paths import FIXTURES
 from stores_lib import is_control, migrate, run, states
 
 
 def main():
     with Cluster(launcher(), "--memory-gb", "4.5") as c:
         shim, link = os.path.join(c.top, "bad_sector.so"), os.path.join(c.top, "bad-file")
-        source = os.path.join(os.path.dirname(os.path.abspath(__file__)), "bad_sector.c")
+        source = os.path.join(FIXTURES, "bad_sector.c")
         subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
         c.save([checkin(i % 500, i) for i in range(3000)])
         migrate(c, "start")

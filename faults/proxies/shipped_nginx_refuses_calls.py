@@ -3,12 +3,12 @@
 Usage: SCRIPT bin/feedshift. Needs nginx. Up to 0.8.0, nginx could not verify a gateway that is named by its address.
 """
 
-import pathlib
 import re
 
 from cert_lib import FLAGS, LINES
 from fs import checkin
 from operator_lib import Deployed, main
+from paths import ROOT
 from proxy_lib import nginx, servers
 
 
@@ -18,7 +18,7 @@ def body(bin, _):
         address = "%s:%d" % (c.node(gateway)["host"], port)
         c.put(c.top + "/feedshift-authority.pem", tls["authority"])
         c.put(c.top + "/feedshift.pem", tls["certificate"] + tls["key"])
-        text = (pathlib.Path(__file__).resolve().parent.parent / "deploy/nginx.conf").read_text()
+        text = (ROOT / "deploy/nginx.conf").read_text()
         text = re.sub(r"(    server .*\n)+", servers(c, "east"), text).replace("/etc/nginx", c.top)
         text = text.replace("listen 8400", "listen 127.0.0.1:%d ssl; listen %s" % (port, address))
         url = "https://" + address

@@ -8,16 +8,16 @@ import os
 import subprocess
 import time
 
-import fs
 from erasure_lib import Archived, deletes, holders
 from fs import until
 from operator_lib import main
+from paths import ROOT
 from restore_lib import LONE, ONE, fill_log, objects, restart_in_turn
 from sides_lib import need
 
 
 def body(bin, control):
-    with open(os.path.join(os.path.dirname(fs.__file__), "..", "docs", "archive.md")) as f:
+    with open(os.path.join(ROOT, "docs", "archive.md")) as f:
         is_advised = "restart the log nodes, and copy again. Until" in " ".join(f.read().split())
     with Archived(bin, LONE, *ONE) as c:
         (posts,) = fill_log(c, 45)

@@ -6,12 +6,13 @@ import os
 import time
 
 from clients_lib import CONTROL, App, main, warm
+from paths import FIXTURES
 
 
 def body(c):
     warm(c)
     east = c.names("east", "gateway")
-    with App(c, os.path.join(os.path.dirname(os.path.abspath(__file__)), "BatcherHomes.java")) as app:
+    with App(c, os.path.join(FIXTURES, "BatcherHomes.java")) as app:
         if not CONTROL:
             c.run("local", "partition")
         c.kill(*east)

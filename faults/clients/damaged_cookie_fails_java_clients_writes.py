@@ -5,11 +5,12 @@ control: the token is damaged by ASCII letters."""
 import os
 
 from clients_lib import CONTROL, App, main, warm
+from paths import FIXTURES
 
 
 def body(c):
     warm(c)
-    with App(c, os.path.join(os.path.dirname(os.path.abspath(__file__)), "Cookies.java")) as app:
+    with App(c, os.path.join(FIXTURES, "Cookies.java")) as app:
         got = [app.ask(tail) for tail in (["xyz"] if CONTROL else ["%0A", "%EF%BF%BD"])]
     return all(each in ("ok 400", "ok ok") for each in got), "a write and a read with a damaged token gave %s" % got
 

@@ -4,11 +4,11 @@ Such a run takes hundreds of cores, so this starts no cluster, and holds the run
 """
 
 import json
-import pathlib
 
 from fs import verdict
+from paths import ROOT
 
-RUN = pathlib.Path(__file__).resolve().parent.parent / "journal/runs/full-0.9.0-faults.json"
+RUN = ROOT / "journal/runs/full-0.9.0-faults.json"
 PROMISED = {"page_p99_worst_ms": 30, "catch_up_s": 10, "visible_max_ms": 3000, "cutover_delay_max_ms": 1000, "failed_calls": 0, "wrong": 0}
 
 measured = json.loads(RUN.read_text())

@@ -12,8 +12,9 @@ import subprocess
 from apps_lib import Dev, folder
 from clients_lib import java
 from operator_lib import SetUp, main
+from paths import FIXTURES
 
-PROGRAM = os.path.join(os.path.dirname(os.path.abspath(__file__)), "apps_Close.java")
+PROGRAM = os.path.join(FIXTURES, "apps_Close.java")
 
 
 def body(bin, control):

@@ -11,8 +11,9 @@ import subprocess
 
 from apps_lib import node, running, typescript
 from clients_lib import CONTROL, java, main, urls, warm
+from paths import FIXTURES
 
-WORKER = os.path.join(os.path.dirname(os.path.abspath(__file__)), "apps_Worker.java")
+WORKER = os.path.join(FIXTURES, "apps_Worker.java")
 PROGRAM = """
 import { Feedshift } from "feedshift-client";
 const [near, far, token, control] = process.argv.slice(1), start = Date.now();

@@ -7,6 +7,7 @@ import sys
 import traceback
 
 from fs import Cluster, checkin, launcher, until, verdict
+from paths import FIXTURES
 
 CONTROL = sys.argv[2:] == ["control"]
 
@@ -42,7 +43,7 @@ def java(bin, source):
     folders = [os.path.join(top, p) for p in ("lib/client", "cli/target/feedshift/lib/client")]
     jars = next(j for j in (glob.glob(f + "/*.jar") for f in folders) if j)
     home = os.environ.get("JAVA_HOME")
-    program = os.path.join(os.path.dirname(os.path.abspath(__file__)), source)
+    program = os.path.join(FIXTURES, source)
     return [os.path.join(home, "bin/java") if home else "java", "-Xmx300m", "-cp", ":".join(jars), program]
 
 

@@ -17,6 +17,7 @@ import time
 
 from fs import checkin, until
 from operator_lib import Deployed, SetUp, main, say
+from paths import ROOT
 
 READERS, WRITERS = ["r1", "r2", "r3"], ["w1", "w2"]
 STARVED = "r2"
@@ -35,7 +36,7 @@ def haproxy(c):
     pathlib.Path(c.top, "feedshift-authority.pem").write_text(tls["authority"])
     pathlib.Path(c.top, "feedshift.pem").write_text(tls["certificate"] + tls["key"])
     servers = "".join("    server %s %s\n" % (name, c.node(name)["url"].removeprefix("https://")) for name in READERS + WRITERS)
-    text = (pathlib.Path(__file__).resolve().parent.parent / "deploy/haproxy.cfg").read_text()
+    text = (ROOT / "deploy/haproxy.cfg").read_text()
     text = re.sub(r"(    server .*\n)+", servers, text).replace("/etc/haproxy", c.top).replace("bind :8400", "bind " + address)
     pathlib.Path(c.top, "haproxy.cfg").write_text(text)
     with subprocess.Popen(["haproxy", "-f", os.path.join(c.top, "haproxy.cfg")], stderr=subprocess.DEVNULL) as process:

@@ -17,8 +17,8 @@ import threading
 import time
 
 from fs import Cluster, checkin, ndjson, until
+from paths import FIXTURES
 
-HERE = os.path.dirname(os.path.abspath(__file__))
 GATEWAYS = ["east-gateway-1", "east-gateway-2", "west-gateway-1", "west-gateway-2"]
 
 
@@ -248,7 +248,7 @@ class Shim:
         self.folder, self.library = folder, os.path.join(folder, "shim.so")
         os.makedirs(folder, exist_ok=True)
         if not os.path.exists(self.library):
-            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.library, os.path.join(HERE, "shim.c"), "-ldl"], check=True)
+            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.library, os.path.join(FIXTURES, "shim.c"), "-ldl"], check=True)
 
     def env(self):
         return {"LD_PRELOAD": self.library, "FS_SHIM": self.folder}

@@ -10,10 +10,11 @@ import tempfile
 
 from backup_lib import CONTROL, last_line, set_up
 from fs import launcher, verdict
+from paths import FIXTURES
 
 bin = launcher()
 with set_up(), tempfile.TemporaryDirectory(prefix="fsbug-") as top:
-    whole = gzip.open(os.path.join(os.path.dirname(os.path.abspath(__file__)), "export_with_rivals.ndjson.gz")).read()
+    whole = gzip.open(os.path.join(FIXTURES, "export_with_rivals.ndjson.gz")).read()
     path = os.path.join(top, "backup.ndjson")
     with open(path, "wb") as f:
         f.write(whole + (whole.split(b"\n")[5] + b"\n" if CONTROL else whole))

@@ -8,6 +8,7 @@ import os
 import subprocess
 
 from clients_lib import CONTROL, main, warm
+from paths import FIXTURES
 
 # Scripts have no network, so this is the plugin that the system tests have fetched.
 COPY = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy"
@@ -34,7 +35,7 @@ def body(c):
         "java",
         "-cp",
         classes,
-        os.path.join(os.path.dirname(os.path.abspath(__file__)), "Generated.java"),
+        os.path.join(FIXTURES, "Generated.java"),
         c.node("east-gateway-1")["url"],
         *(["control"] if CONTROL else []),
         env=dict(os.environ, FEEDSHIFT_TOKEN=c.file["admin_token"]),

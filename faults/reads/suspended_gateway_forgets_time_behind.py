@@ -13,6 +13,7 @@ import time
 
 from fs import Cluster, checkin, until
 from operator_lib import main, say
+from paths import FIXTURES
 from public_lib import need
 
 GATEWAY, SECONDS = "east-gateway-2", 50
@@ -22,9 +23,7 @@ def body(bin, control):
     c = Cluster(bin, "--memory-gb", "4.5")
     library, slept = os.path.join(c.top, "suspend.so"), os.open(os.path.join(c.top, GATEWAY), os.O_RDWR | os.O_CREAT)
     os.ftruncate(slept, 8)
-    subprocess.run(
-        ["cc", "-O2", "-shared", "-fPIC", "-o", library, os.path.join(os.path.dirname(os.path.abspath(__file__)), "public_suspend.c"), "-ldl"], check=True
-    )
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, os.path.join(FIXTURES, "public_suspend.c"), "-ldl"], check=True)
     c.env = {"LD_PRELOAD": library, "SUSPENDED": c.top}
     now = lambda: int(time.time() * 1000)
     shown, top = [], None

@@ -26,16 +26,4 @@ public interface Disk {
   void sync();
 
   long freeBytes();
-
-  /**
-   * Tells this folder from a copy of it. A rename keeps it. Empty if the disk has no such thing.
-   */
-  default String identity() {
-    return "";
-  }
-
-  /** When this folder was made, in Unix milliseconds, or 0 if the disk does not know. */
-  default long createdAt() {
-    return 0;
-  }
 }

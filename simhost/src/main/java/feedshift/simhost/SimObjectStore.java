@@ -31,7 +31,6 @@ public final class SimObjectStore {
 
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private final Map<String, Set<Integer>> readers = new TreeMap<>();
-  private final Map<String, Long> writtenAt = new TreeMap<>();
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
   private String location = "first";
@@ -102,7 +101,14 @@ public final class SimObjectStore {
         }
         if (state != State.DROPS_WRITES) {
           objects.put(key, bytes);
-          writtenAt.put(key, host.wallMillis());
+        }
+      }
+
+      @Override
+      public void putIfAbsent(String key, Source content, long size) {
+        requireUp();
+        if (!objects.containsKey(key)) {
+          put(key, content, size);
         }
       }
 
@@ -126,7 +132,7 @@ public final class SimObjectStore {
         requireUp();
         String next = objects.higherKey(after);
         return next != null && next.startsWith(folder + "/") && state != State.HIDES_OBJECTS
-            ? List.of(new Listed(next, size(next), writtenAt.getOrDefault(next, 0L)))
+            ? List.of(new Listed(next, size(next)))
             : List.of();
       }
 

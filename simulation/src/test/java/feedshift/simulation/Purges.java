@@ -108,7 +108,7 @@ final class Purges {
           cluster.world.runFor(Duration.ofMillis(100));
           Http.Reply status = app.answer(dc, STATUS);
           Reseating.deleteDamagedObjectsOfFormerHolders(cluster, status.text());
-          cluster.lostClaims.deleteIfAskedBy(status.text(), dc);
+          cluster.claims.claimIfAskedBy(status.text(), dc);
           return isDone(status);
         },
         Duration.ofMinutes(5),

@@ -311,7 +311,6 @@ final class SidesStory {
     int[] nodes = random.nextBoolean() ? cluster.nodes(dc) : Disks.ofLogAndControl(cluster, dc);
     absences.leaves(dc);
     Disks newest = Disks.of(cluster);
-    cluster.lostClaims.beforeOldDisks(nodes);
     anyCopyOf(dc).putBack(nodes);
     cluster.world.runFor(Duration.ofMillis(random.nextInt(8000)));
 
@@ -319,7 +318,6 @@ final class SidesStory {
     List<Integer> order = new ArrayList<>(Arrays.stream(nodes).boxed().toList());
     Collections.shuffle(order, random);
     for (int node : order) {
-      cluster.lostClaims.afterOldDisk(node);
       newest.putBack(node);
       run.linger(1000);
     }

@@ -11,7 +11,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
@@ -90,22 +89,6 @@ public final class FileDisk implements Disk {
   @Override
   public long freeBytes() {
     return path.toFile().getUsableSpace() + (shrinker == null ? 0 : shrinker.owedBytes());
-  }
-
-  /** The device's number is left out, since it can change at a reboot. */
-  @Override
-  public String identity() {
-    return Io.get(() -> Files.getAttribute(path, "unix:ino")).toString();
-  }
-
-  /** Java gives the time of the last change for a file system that keeps no other. */
-  @Override
-  public long createdAt() {
-    BasicFileAttributes folder =
-        Io.get(() -> Files.readAttributes(path, BasicFileAttributes.class));
-    return folder.creationTime().equals(folder.lastModifiedTime())
-        ? 0
-        : folder.creationTime().toMillis();
   }
 
   /** The size of all files in here, at any depth. */

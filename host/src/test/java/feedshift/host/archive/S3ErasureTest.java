@@ -2,11 +2,13 @@ package feedshift.host.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import feedshift.core.config.ArchiveConfig;
+import feedshift.runtime.archive.ObjectStore.Source;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,7 +19,11 @@ import org.junit.jupiter.api.Test;
 
 /** What erasure needs of a bucket, against a stand-in with one object, whose tag is its content. */
 class S3ErasureTest {
-  private record Upload(Headers headers, String content) {}
+  private record Upload(Headers headers, String content) {
+    boolean hasCondition() {
+      return headers.containsKey("If-None-Match") || headers.containsKey("If-Match");
+    }
+  }
 
   private final List<Upload> uploads = new CopyOnWriteArrayList<>();
   private final HttpServer server =
@@ -26,6 +32,10 @@ class S3ErasureTest {
   private final S3Store store;
   private volatile String object = "";
   private volatile boolean takesConditions = true;
+  private volatile int statusOfVersions = 403;
+
+  /** The code of a 400 that each upload with a condition gets, if any. */
+  private volatile String refusal = "";
 
   S3ErasureTest() throws IOException {
     server.start();
@@ -63,6 +73,43 @@ class S3ErasureTest {
     assertThat(store.hasOldVersions("folder")).isTrue();
   }
 
+  @Test
+  void aPassingRefusalCostsNoUploadItsCondition() {
+    refusal = "RequestTimeout";
+
+    assertThatThrownBy(() -> put("whole")).hasMessageContaining("400 RequestTimeout");
+
+    assertThat(uploads).allMatch(Upload::hasCondition);
+  }
+
+  @Test
+  void aServiceMayRefuseConditionsWithA400() {
+    refusal = "UnsupportedHeader";
+
+    put("whole");
+
+    assertThat(object).isEqualTo("whole");
+  }
+
+  @Test
+  void aServiceThatCannotListVersionsHasNoneThoughItNamesThem() {
+    statusOfVersions = 501;
+
+    put("whole");
+
+    assertThat(store.hasOldVersions("folder")).isFalse();
+  }
+
+  @Test
+  void onlyTheFirstOfTwoCreationsCounts() {
+    for (String content : List.of("first", "second")) {
+      store.putIfAbsent("k", Source.of(content.getBytes(UTF_8)), content.length());
+    }
+
+    assertThat(object).isEqualTo("first");
+    assertThat(uploads).allMatch(Upload::hasCondition);
+  }
+
   private void put(String content) {
     byte[] bytes = content.getBytes(UTF_8);
     store.putInOrder(
@@ -89,9 +136,15 @@ class S3ErasureTest {
           new Upload(
               exchange.getRequestHeaders(),
               new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
-      status = land(uploads.getLast());
+      exchange.getResponseHeaders().add("x-amz-version-id", "v" + uploads.size());
+      if (!refusal.isEmpty() && uploads.getLast().hasCondition()) {
+        status = 400;
+        body = "<Error><Code>" + refusal + "</Code></Error>";
+      } else {
+        status = land(uploads.getLast());
+      }
     } else if (exchange.getRequestURI().toString().contains("versions")) {
-      status = 403;
+      status = statusOfVersions;
     } else if (object.isEmpty()) {
       status = 404;
       body = "<Error><Code>NoSuchKey</Code></Error>";

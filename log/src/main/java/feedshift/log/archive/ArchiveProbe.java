@@ -6,8 +6,8 @@ import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.ObjectStore.Source;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +19,7 @@ public final class ArchiveProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveProbe.class);
   private static final Duration RETRY = Duration.ofSeconds(5);
   private static final String NAME = "probe";
-  private static final int BYTES = 16;
+  private static final byte[] CONTENT = ":".repeat(16).getBytes(StandardCharsets.US_ASCII);
 
   private final Host host;
   private final Loop loop;
@@ -43,8 +43,14 @@ public final class ArchiveProbe {
     GaugeWithCallback.builder()
         .name("feedshift_archive_down")
         .help(
-            "1 if this node has an archive, and does not own it, or cannot write to it or read that back")
+            "1 if this node has an archive, and cannot write to it or read that back")
         .callback(out -> out.call(probe != null && probe.isDown() ? 1 : 0))
+        .register(host.metrics());
+    GaugeWithCallback.builder()
+        .name("feedshift_archive_unclaimed")
+        .help("1 if this node erases nothing in its archive, since its cluster has not claimed that")
+        .callback(out ->
+            out.call(archive != null && archive.ownership() == Archive.Ownership.FOREIGN ? 1 : 0))
         .register(host.metrics());
     CounterWithCallback.builder()
         .name("feedshift_archive_damage_total")
@@ -56,27 +62,12 @@ public final class ArchiveProbe {
     }
   }
 
-  /** When a node last probed on a release up to 0.9.2, whose probe has another key, or 0. */
-  static long lastOfEarlierRelease(Archive archive, String node) {
-    return archive.writtenAt(Archive.ofNode(node, NAME), filledWith('.'), BYTES);
-  }
-
-  /** Whether this node's probe can be read, as it cannot in a store that hides its objects. */
-  static boolean isShownBy(Archive archive) {
-    return archive.shows(NAME, filledWith(':'), BYTES);
-  }
-
-  private static Source filledWith(char filler) {
-    return (_, into, at, length) -> Arrays.fill(into, at, at + length, (byte) filler);
-  }
-
   /**
    * An archive may take a probe and still refuse a file, as a proxy with a size limit does. And a
-   * node uploads nothing until it has settled its claim, for which it must also list the archive.
+   * node uploads nothing until it has learned whether it is the owner.
    */
   private boolean isDown() {
     return host.nanoTime() - upUntil >= 0
-        || archive.ownership() == Archive.Ownership.FOREIGN
         || (archive.ownership() == Archive.Ownership.UNKNOWN && !archive.obstacle().isEmpty())
         || archive.hasFailedUpload(PERIOD.multipliedBy(2));
   }
@@ -84,7 +75,7 @@ public final class ArchiveProbe {
   private void run() {
     loop.offload(
         archive.threads(),
-        () -> archive.put(NAME, filledWith(':'), BYTES),
+        () -> archive.put(NAME, Source.of(CONTENT), CONTENT.length),
         _ -> {
           if (hasFailed) {
             LOG.info("The archive works again");

@@ -56,7 +56,7 @@ final class DeadTexts {
     boolean isDue = ErasedText.fitsIn(event) && isDead(event, horizon);
     if (isDue) {
       ErasedText.erase(event);
-    } else if (ErasedText.lacksRoom(event) && isDead(event, horizon)) {
+    } else if (ErasedText.lacksRoom(event) && !event.isBlank() && isDead(event, horizon)) {
       kept.note(event.actor());
     }
     return isDue;

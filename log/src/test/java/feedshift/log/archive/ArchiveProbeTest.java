@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.runtime.Host;
 import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.Notice;
 import feedshift.simhost.SimObjectStore;
 import feedshift.simhost.SimObjectStore.State;
 import feedshift.simhost.SimWorld;
@@ -40,7 +41,7 @@ class ArchiveProbeTest {
     world.runFor(Duration.ofSeconds(1));
     store.setState(State.DOWN);
     var _ =
-        CompletableFuture.runAsync(() -> archive.putSmall("claim", new byte[1]), archive.threads());
+        CompletableFuture.runAsync(() -> new Notice(archive, "claim").put(1), archive.threads());
     world.runFor(Duration.ofSeconds(1));
     assertThat(down()).isOne();
   }

@@ -15,12 +15,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -53,8 +53,6 @@ public final class Archive {
   /** Whether this node may overwrite objects. A copy of its cluster has the same keys. */
   public enum Ownership {
     UNKNOWN,
-    /** It will be the owner in a minute or so, unless another cluster shows up. */
-    AWAITED,
     OWNED,
     FOREIGN
   }
@@ -74,7 +72,7 @@ public final class Archive {
   private final AtomicLong damageCount = new AtomicLong();
   private final Map<String, Long> failedUploads = new ConcurrentHashMap<>();
   private volatile Ownership ownership = Ownership.OWNED;
-  private volatile @Nullable String claimedIdentity;
+  private volatile BooleanSupplier isStillOwned = () -> true;
   private volatile Supplier<String> obstacle = () -> "";
   private volatile List<Long> visits = List.of();
   private long lastVisit;
@@ -100,12 +98,6 @@ public final class Archive {
     return store.location();
   }
 
-  /** See {@link ObjectStore#identity}. */
-  public String identity() {
-    requireOwnThread(prefix);
-    return store.identity();
-  }
-
   public Ownership ownership() {
     return ownership;
   }
@@ -127,29 +119,24 @@ public final class Archive {
     obstacle = source;
   }
 
-  /** A mount can put another store at the same location, where the ownership does not hold. */
-  public void limitOwnershipTo(String identity) {
-    claimedIdentity = identity;
-  }
-
-  private boolean ownsPresentStore() {
-    String claimed = claimedIdentity;
-    return isOwned() && (claimed == null || claimed.equals(identity()));
+  /** Each overwrite asks first, since another cluster or mount may have come since the verdict. */
+  public void confirmOwnershipBy(BooleanSupplier check) {
+    isStillOwned = check;
   }
 
   /** Reads an object whose key has no hash. Throws {@link DamagedData} if it is missing. */
-  public byte[] readSmall(String name, int size) {
+  byte[] readSmall(String name, int size) {
     requireOwnThread(name);
     byte[] content = new byte[size];
     store.read(pathOf(name), 0, content, 0, size);
     return content;
   }
 
-  /** Writes such an object, and does not read it back. */
-  public void putSmall(String name, byte[] content) {
+  /** Writes such an object by one of the store's methods, and does not read it back. */
+  void putSmall(String name, byte[] content, ObjectStore.Put how) {
     requireOwnThread(name);
     try {
-      store.put(pathOf(name), Source.of(content), content.length);
+      how.put(store, pathOf(name), Source.of(content), content.length);
     } catch (UncheckedIOException e) {
       failedUploads.put(name, host.nanoTime());
       throw e;
@@ -206,9 +193,13 @@ public final class Archive {
 
   /** Uploads a file, reads all of it back, and returns only if that gave the same bytes. */
   public Copy put(String name, Source content, long size) {
+    return put(name, content, size, ObjectStore::put);
+  }
+
+  private Copy put(String name, Source content, long size, ObjectStore.Put how) {
     requireOwnThread(name);
     Copy copy = new Copy(name, size, hashOf(content, size));
-    upload(copy, copy.hash(), () -> store.put(keyOf(copy), content, size));
+    upload(copy, copy.hash(), () -> how.put(store, keyOf(copy), content, size));
     return copy;
   }
 
@@ -220,7 +211,7 @@ public final class Archive {
   public Copy putAsVisitor(String name, Source content, long size) {
     markVisit();
     try {
-      return put(name, content, size);
+      return put(name, content, size, ObjectStore::putInOrder);
     } finally {
       markVisit();
     }
@@ -254,7 +245,7 @@ public final class Archive {
   public void put(Copy copy, Source content) {
     requireOwnThread(copy.name());
     long hash = hashOf(content, copy.size());
-    if (!ownsPresentStore()) {
+    if (!isOwned() || !isStillOwned.getAsBoolean()) {
       throw new UncheckedIOException(new IOException("this node does not own " + keyOf(copy)));
     }
     upload(copy, hash, () -> store.putInOrder(keyOf(copy), content, copy.size()));
@@ -313,29 +304,6 @@ public final class Archive {
       copies.add(copy);
     }
     return copies;
-  }
-
-  /** Whether the store gives back this content, which {@link #put} has stored under a name. */
-  public boolean shows(String name, Source content, long size) {
-    long hash = hashOf(content, size);
-    return hasContent(new Copy(name, size, hash), hash);
-  }
-
-  /** When {@link #put} last stored this content under a name, or 0 if the store does not say. */
-  public long writtenAt(String name, Source content, long size) {
-    return listed(new Copy(name, size, hashOf(content, size)))
-        .map(ObjectStore.Listed::writtenAt)
-        .orElse(0L);
-  }
-
-  private Optional<ObjectStore.Listed> listed(Copy copy) {
-    requireOwnThread(copy.name());
-    String key = keyOf(copy);
-    return store
-        .list(key.substring(0, key.lastIndexOf('/')), key.substring(0, key.length() - 1))
-        .stream()
-        .filter(it -> it.key().equals(key))
-        .findFirst();
   }
 
   /** See {@link ObjectStore#dropUnfinished}. */

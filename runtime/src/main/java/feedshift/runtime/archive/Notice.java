@@ -35,11 +35,25 @@ public record Notice(Archive archive, String name) {
   }
 
   public void put(long... numbers) {
+    put(numbers, ObjectStore::put);
+  }
+
+  /** See {@link ObjectStore#putInOrder}. */
+  public void putInOrder(long... numbers) {
+    put(numbers, ObjectStore::putInOrder);
+  }
+
+  /** See {@link ObjectStore#putIfAbsent}. */
+  public void putIfAbsent(long... numbers) {
+    put(numbers, ObjectStore::putIfAbsent);
+  }
+
+  private void put(long[] numbers, ObjectStore.Put how) {
     ByteWriter out = new ByteWriter().putInt(0).putInt(VERSION);
     Arrays.stream(numbers).forEach(out::putLong);
     byte[] bytes = out.toArray();
     Bytes.setInt(bytes, 0, checksum(bytes));
-    archive.putSmall(name, bytes);
+    archive.putSmall(name, bytes, how);
   }
 
   private static int checksum(byte[] bytes) {

@@ -21,6 +21,12 @@ public interface ObjectStore {
     }
   }
 
+  /** One of the ways to store an object. */
+  @FunctionalInterface
+  interface Put {
+    void put(ObjectStore store, String key, Source content, long size);
+  }
+
   /** Durably stores an object, in place of any with that key. Keys have parts between slashes. */
   void put(String key, Source content, long size);
 
@@ -29,15 +35,14 @@ public interface ObjectStore {
     put(key, content, size);
   }
 
+  /** The same, but it leaves an object that has the key already as it is. */
+  void putIfAbsent(String key, Source content, long size);
+
   /** Fills the array's range. Throws {@link DamagedData} if the object is missing or too short. */
   void read(String key, long position, byte[] into, int offset, int length);
 
-  /**
-   * An object that a listing has found.
-   *
-   * @param writtenAt by when it was last put in this store, in Unix milliseconds, or 0 if unknown
-   */
-  record Listed(String key, long size, long writtenAt) {}
+  /** An object that a listing has found. */
+  record Listed(String key, long size) {}
 
   /** The first few objects in a folder whose keys sort after a key, in order, if there are any. */
   List<Listed> list(String folder, String after);
@@ -52,11 +57,6 @@ public interface ObjectStore {
 
   /** Tells this store from any other. It holds no secret, and makes no call. */
   String location();
-
-  /** The same for each location under which a store can be reached, and another for its copy. */
-  default String identity() {
-    return location();
-  }
 
   /** The threads that may wait for this store. Nothing else needs them. */
   Executor threads();

@@ -33,7 +33,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.1C</forkCount>
+          <forkCount>0.35C</forkCount>
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -XX:MaxRAMPercentage=12</argLine>
         </configuration>
       </plugin>
       <plugin>

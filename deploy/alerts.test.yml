@@ -251,6 +251,18 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftListStoreFilling", severity="ticket", dc="east"}'}
 
+  - name: a list node overflows onto its disk
+    interval: 30s
+    input_series:
+      - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'up{job="feedshift", dc="west", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'feedshift_control_list_fullness{dc="east"}', values: 1.1x40}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing", severity="page"}
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftListStoreOverflowing", severity="page", dc="east"}'}
+
   - name: one list store is full, and the other is about to give up the way back
     interval: 30s
     input_series:

@@ -192,7 +192,13 @@ groups:
         expr: max by (dc) (feedshift_control_list_fullness) > 0.85
         labels: {severity: ticket}
         annotations:
-          summary: "A list node in {{ $labels.dc }} is nearly full, and writes will be refused."
+          summary: "A list node in {{ $labels.dc }} is nearly full. It will overflow onto its disk, and then refuse writes."
+          runbook: docs/runbook.md#the-list-store-is-full
+      - alert: FeedshiftListStoreOverflowing
+        expr: max by (dc) (feedshift_control_list_fullness) > 1
+        labels: {severity: page}
+        annotations:
+          summary: "A list node in {{ $labels.dc }} has filled its memory, and overflows onto its disk."
           runbook: docs/runbook.md#the-list-store-is-full
       - alert: FeedshiftListStoreFull
         expr: max by (dc) (feedshift_control_list_full) > 0

@@ -1,6 +1,6 @@
 # One hard limit for the list store
 
-Current. It replaces the arrays in the heap and the three thresholds of [list-store](list-store.md), whose chains of blocks stay.
+Current, but a full store now [overflows onto its disk](list-overflow.md). It replaces the arrays in the heap and the three thresholds of [list-store](list-store.md), whose chains of blocks stay.
 
 ## The problem
 

@@ -1,4 +1,4 @@
-"""A list store that is full refuses writes until a move has cut its first shard over.
+"""A list store whose memory was full refused writes until a move had cut its first shard over.
 
 With `control` the store is only half full when the move starts.
 """

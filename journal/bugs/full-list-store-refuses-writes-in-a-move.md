@@ -1,4 +1,6 @@
-# A full list store refuses writes, also in a move (open)
+# A full list store refuses writes, also in a move
+
+Fixed in 0.10.0 by [the overflow](../list-overflow.md), which shows the argument below to be wrong.
 
 ## Found by
 

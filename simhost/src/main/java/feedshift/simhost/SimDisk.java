@@ -1,5 +1,10 @@
 package feedshift.simhost;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import java.util.List;
@@ -27,6 +32,7 @@ public final class SimDisk implements Disk {
     }
   }
 
+  private final List<MemorySegment> nameless = new ArrayList<>();
   private final Volume volume = new Volume();
   private final SimFolder root = new SimFolder(volume, List.of());
 
@@ -62,7 +68,24 @@ public final class SimDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return root.freeBytes();
+    return Math.max(0, root.freeBytes() - nameless.stream().mapToLong(MemorySegment::byteSize).sum());
+  }
+
+  @Nullable MemorySegment mapNameless(long bytes) {
+    if (bytes > freeBytes()) {
+      return null;
+    }
+    nameless.add(Arena.ofAuto().allocate(bytes, Long.BYTES));
+    return nameless.getLast();
+  }
+
+  void dropNameless() {
+    nameless.clear();
+  }
+
+  /** The content of the files that the running node has mapped, and that have no name. */
+  public List<byte[]> namelessFiles() {
+    return nameless.stream().map(file -> file.toArray(ValueLayout.JAVA_BYTE)).toList();
   }
 
   /** The path of every file, at any depth. */

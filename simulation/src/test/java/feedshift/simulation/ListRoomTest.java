@@ -1,5 +1,6 @@
 package feedshift.simulation;
 
+import feedshift.core.sizing.ListBudget;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** A list node of 8 MiB, with room for 4.7, refuses writes only when live data fills it. */
+/** A list node of 8 MiB, with room for 4.7 and 5.3 more on its disk, refuses writes only when live data fills both. */
 class ListRoomTest {
   private static final int NODE_MB = 8;
   private static final String TEXT = "x".repeat(4000);
@@ -72,7 +73,7 @@ class ListRoomTest {
     world.runFor(Duration.ofSeconds(5));
 
     assertTaken(photos(1));
-    assertThat(listStore().path("fullness").asDouble()).isBetween(0.7, 0.85);
+    assertThat(shareOfCapacity()).isBetween(0.7, 0.85);
     assertThat(followersFeed()).hasSize((int) (posts - 10 * Math.ceilDiv(posts / 4, 10) + 1));
   }
 
@@ -114,7 +115,7 @@ class ListRoomTest {
   void aPartedSideTakesHalfOfTheRoomThatWasLeftThoughItsListNodeAndControlRestart() {
     app.save(EAST, reviews(300));
     world.runFor(Duration.ofSeconds(6));
-    double shared = listStore().path("fullness").asDouble();
+    double shared = shareOfCapacity();
     cluster.cutLink();
     world.runFor(Duration.ofSeconds(3));
     app.save(EAST, reviews(200));
@@ -193,6 +194,11 @@ class ListRoomTest {
   private void assertTaken(List<String> events) {
     Http.Reply reply = app.once(EAST, App.write(events));
     assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+  }
+
+  private double shareOfCapacity() {
+    ListBudget memory = new ListBudget(NODE_MB << 20);
+    return listStore().path("fullness").asDouble() * memory.roomBytes() / memory.withOverflow(memory.budgetBytes()).capacityBytes();
   }
 
   private JsonNode listStore() {

@@ -24,4 +24,11 @@ class ListBudgetTest {
         .isStrictlyBetween(budget.roomBytes(), budget.budgetBytes());
     assertThat(budget.heapBytes() + budget.budgetBytes()).isEqualTo(nodeMib << 20);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3481, 4096, 3123", "3123, 4096, 3123", "1000, 4096, 1000", "870, 1024, 460"})
+  void itTakesNoMoreThanItsMachineCanGive(long settingMib, long machineMib, long takenMib) {
+    assertThat(new ListBudget(settingMib << 20).within(machineMib << 20).nodeBytes())
+        .isEqualTo(takenMib << 20);
+  }
 }

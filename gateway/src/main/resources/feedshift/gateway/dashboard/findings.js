@@ -28,8 +28,10 @@ function* aboutListStore(dc) {
   const { refusal, fullness, kept_fullness, given_up } = dc.status.list_store ?? {};
   if (refusal) {
     yield finding("bad", "list-full", "The list store is full", `Writes get 503: ${refusal}.`);
+  } else if (fullness >= 1) {
+    yield finding("warn", "list-filling", "The list store overflows onto its disk", `It is at ${share(fullness)} of its memory. Pages may be slower, and it refuses writes at about twice its memory.`);
   } else if (fullness >= NEARLY_FULL) {
-    yield finding("warn", "list-filling", "The list store is nearly full", `It is at ${share(fullness)}, and refuses writes at 100%.`);
+    yield finding("warn", "list-filling", "The list store is nearly full", `It is at ${share(fullness)}, and overflows onto its disk at 100%.`);
   }
   if (given_up?.length > 0) {
     const text = `Shards ${ranges(given_up)}: their list copies do not fit, so a rollback waits until their list nodes have more memory.`;

@@ -1,5 +1,7 @@
 package feedshift.store.copies;
 
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.View;
@@ -178,6 +180,16 @@ final class ViewHost implements Host {
   @Override
   public Reservation reserve(long bytes) {
     return host.reserve(bytes);
+  }
+
+  @Override
+  public @Nullable MemorySegment mapOnDisk(long bytes) {
+    return host.mapOnDisk(bytes);
+  }
+
+  @Override
+  public long machineBytes() {
+    return host.machineBytes();
   }
 
   @Override

@@ -1,15 +1,15 @@
 package feedshift.simhost;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk in memory that knows what was synced. Paths are relative to it, as in {@code
@@ -68,7 +68,8 @@ public final class SimDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return Math.max(0, root.freeBytes() - nameless.stream().mapToLong(MemorySegment::byteSize).sum());
+    return Math.max(
+        0, root.freeBytes() - nameless.stream().mapToLong(MemorySegment::byteSize).sum());
   }
 
   @Nullable MemorySegment mapNameless(long bytes) {

@@ -25,73 +25,87 @@ class ListOverflowTest {
 
   @Test
   void aMoveRefusesNoWrite() {
-    play(1, trial -> {
-      App app = new App(trial.cluster);
-      trial.operator.command(EAST, "start");
-      writeAtOnce(trial, POSTS, 100);
-      trial.operator.reach("start", "moved");
-      assertThat(app.counter(EAST, "/v1/restaurants/" + App.RESTAURANT, "reviews")).isEqualTo(POSTS + 100);
-    });
+    play(
+        1,
+        trial -> {
+          App app = new App(trial.cluster);
+          trial.operator.command(EAST, "start");
+          writeAtOnce(trial, POSTS, 100);
+          trial.operator.reach("start", "moved");
+          assertThat(app.counter(EAST, "/v1/restaurants/" + App.RESTAURANT, "reviews"))
+              .isEqualTo(POSTS + 100);
+        });
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestartedNodeRebuildsPastItsMemory(boolean losesItsDisk) {
-    play(2, trial -> {
-      int node = trial.cluster.nodes(EAST, Role.LIST)[0];
-      trial.clients.excusing(() -> {
-        trial.cluster.kill(node);
-        if (losesItsDisk) {
-          trial.world.disk(node).wipe();
-        }
-        trial.cluster.start(node);
-        trial.world.runFor(Duration.ofSeconds(5));
-      });
-      assertThat(new App(trial.cluster).feed(EAST, "/v1/restaurants/" + App.RESTAURANT + "/feed"))
-          .hasSize((int) POSTS)
-          .allMatch(entry -> entry.get("text").asString().equals(TEXT));
-      writeAtOnce(trial, POSTS, 10);
-    });
+    play(
+        2,
+        trial -> {
+          int node = trial.cluster.nodes(EAST, Role.LIST)[0];
+          trial.clients.excusing(() -> {
+            trial.cluster.kill(node);
+            if (losesItsDisk) {
+              trial.world.disk(node).wipe();
+            }
+            trial.cluster.start(node);
+            trial.world.runFor(Duration.ofSeconds(5));
+          });
+          assertThat(
+                  new App(trial.cluster).feed(EAST, "/v1/restaurants/" + App.RESTAURANT + "/feed"))
+              .hasSize((int) POSTS)
+              .allMatch(entry -> entry.get("text").asString().equals(TEXT));
+          writeAtOnce(trial, POSTS, 10);
+        });
   }
 
   @Test
   void deletedTextsLeaveTheDisk() {
-    play(3, trial -> {
-      assertThat(overflowOf(trial)).contains("overflowing");
-      deleteAll(trial);
-      trial.world.runFor(Duration.ofSeconds(10));
-      assertThat(overflowOf(trial).contains("overflowing")).isFalse();
-    });
+    play(
+        3,
+        trial -> {
+          assertThat(overflowOf(trial)).contains("overflowing");
+          deleteAll(trial);
+          trial.world.runFor(Duration.ofSeconds(10));
+          assertThat(overflowOf(trial).contains("overflowing")).isFalse();
+        });
   }
 
   @ParameterizedTest
   @ValueSource(longs = {11, 12, 13, 14})
   void itSurvivesAStormAndThenMovesAndRollsBack(long seed) {
-    play(seed, trial -> {
-      Nemesis nemesis = new Nemesis(trial.cluster, trial.operator::someState);
-      trial.clients.excusing(() -> {
-        nemesis.start();
-        trial.world.runFor(Duration.ofSeconds(5));
-        nemesis.stop();
-      });
-      trial.operator.reach("start", "moved");
-      // A rollback uses no disk, so it needs room in memory.
-      deleteAll(trial);
-      trial.operator.reach("rollback", "idle");
-    });
+    play(
+        seed,
+        trial -> {
+          Nemesis nemesis = new Nemesis(trial.cluster, trial.operator::someState);
+          trial.clients.excusing(() -> {
+            nemesis.start();
+            trial.world.runFor(Duration.ofSeconds(5));
+            nemesis.stop();
+          });
+          trial.operator.reach("start", "moved");
+          // A rollback uses no disk, so it needs room in memory.
+          deleteAll(trial);
+          trial.operator.reach("rollback", "idle");
+        });
   }
 
   private static void play(long seed, Consumer<Trial> script) {
-    Trial.play(seed, _ -> Shape.plain(NODE_MB << 20), ListOverflowTest::sized, trial -> {
-      trial.clients.setRate(5);
-      writeAtOnce(trial, 0, POSTS);
-      trial.world.runFor(Duration.ofSeconds(3));
-      for (Dc dc : Dc.values()) {
-        assertThat(trial.world.disk(trial.cluster.nodes(dc, Role.LIST)[0]).namelessFiles())
-            .isNotEmpty();
-      }
-      script.accept(trial);
-    });
+    Trial.play(
+        seed,
+        _ -> Shape.plain(NODE_MB << 20),
+        ListOverflowTest::sized,
+        trial -> {
+          trial.clients.setRate(5);
+          writeAtOnce(trial, 0, POSTS);
+          trial.world.runFor(Duration.ofSeconds(3));
+          for (Dc dc : Dc.values()) {
+            assertThat(trial.world.disk(trial.cluster.nodes(dc, Role.LIST)[0]).namelessFiles())
+                .isNotEmpty();
+          }
+          script.accept(trial);
+        });
   }
 
   private static ClusterConfig sized(ClusterConfig config) {

@@ -1,19 +1,22 @@
 package feedshift.simulation;
 
-import feedshift.core.sizing.ListBudget;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Role;
+import feedshift.core.sizing.ListBudget;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** A list node of 8 MiB, with room for 4.7 and 5.3 more on its disk, refuses writes only when live data fills both. */
+/**
+ * A list node of 8 MiB, with room for 4.7 and 5.3 more on its disk, refuses writes only when live
+ * data fills both.
+ */
 class ListRoomTest {
   private static final int NODE_MB = 8;
   private static final String TEXT = "x".repeat(4000);
@@ -198,7 +201,9 @@ class ListRoomTest {
 
   private double shareOfCapacity() {
     ListBudget memory = new ListBudget(NODE_MB << 20);
-    return listStore().path("fullness").asDouble() * memory.roomBytes() / memory.withOverflow(memory.budgetBytes()).capacityBytes();
+    return listStore().path("fullness").asDouble()
+        * memory.roomBytes()
+        / memory.withOverflow(memory.budgetBytes()).capacityBytes();
   }
 
   private JsonNode listStore() {

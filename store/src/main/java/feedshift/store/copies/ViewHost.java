@@ -1,7 +1,5 @@
 package feedshift.store.copies;
 
-import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.View;
@@ -15,12 +13,14 @@ import feedshift.runtime.MachineMemory;
 import feedshift.runtime.Method;
 import feedshift.runtime.Reservation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a second set of a store's parts run on one node, for an optional view. They get a folder of

@@ -55,13 +55,13 @@ final class CompactionPause {
             .mapToLong(copy -> lists(copy).winnableBytes())
             .sum();
     boolean isWorthIt = voids > budget.reserveBytes() / 32;
-    long overflow =
-        copies.isEmpty() ? 0 : lists(copies.getFirst()).pages().overflowLimitBytes();
+    long overflow = copies.isEmpty() ? 0 : lists(copies.getFirst()).pages().overflowLimitBytes();
     // An import that is let go sends its whole window at once, so that needs room first.
     isNeeded =
         isWorthIt
             && takenBytes + SECONDS_AHEAD * growthPerSecond
-                > budget.withOverflow(overflow).capacityBytes() + budget.reserveBytes() / (isNeeded ? 8.0 : 4.0);
+                > budget.withOverflow(overflow).capacityBytes()
+                    + budget.reserveBytes() / (isNeeded ? 8.0 : 4.0);
     if (isOn) {
       isOn = isWorthIt && nowNanos - beganAt < LONGEST_NANOS;
       waitingCut = newestCut;

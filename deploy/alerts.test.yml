@@ -202,6 +202,8 @@ tests:
       - {series: 'feedshift_log_disk_left_seconds{node="b"}', values: 864000x260}
       - {series: 'feedshift_archive_down{node="a"}', values: 1x260}
       - {series: 'feedshift_archive_down{node="b"}', values: 0x260}
+      - {series: 'feedshift_archive_unclaimed{node="a"}', values: 0x200 1x60}
+      - {series: 'feedshift_archive_unclaimed{node="b"}', values: 1x260}
       - {series: 'feedshift_archive_damage_total{node="a"}', values: 0x240 1x20}
       - {series: 'feedshift_archive_damage_total{node="b"}', values: 3x260}
     promql_expr_test:
@@ -210,6 +212,7 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftLogRunningOutOfDisk", severity="ticket", node="a"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveDown", severity="ticket", node="a"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveUnclaimed", severity="ticket", node="b"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveDamaged", severity="ticket", node="a"}'}
 
   - name: the throttle stays at its floor

@@ -175,6 +175,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot use its archive, so its disk is filling."
           runbook: docs/runbook.md#the-archive-fails
+      - alert: FeedshiftArchiveUnclaimed
+        expr: feedshift_archive_unclaimed == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} erases no deleted text in its archive until the cluster claims that."
+          runbook: docs/runbook.md#the-archive-is-unclaimed
       - alert: FeedshiftArchiveDamaged
         expr: increase(feedshift_archive_damage_total[1h]) > 0
         labels: {severity: ticket}

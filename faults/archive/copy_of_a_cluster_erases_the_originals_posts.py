@@ -50,6 +50,9 @@ def body(bin, control):
             if "copy the archive too" in first.stderr:
                 subprocess.run(["cp", "-a", archive, archive + "-copy"], check=True)
                 edit_cluster_file(copy, archive={dc: {"local_mb": 16, "folder": archive + "-copy"} for dc in ("east", "west")})
+                copy.up()
+                for dc in "east", "west":
+                    must(copy.run("archive", "claim", "--dc", dc))
             copy.up()
             copy.save([dict(id=3, actor=1, time=checkin(1, 3)["time"], type="delete", post={"author": 1, "id": 1})])
             if not control:

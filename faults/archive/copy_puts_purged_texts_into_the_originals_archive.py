@@ -1,4 +1,4 @@
-"""A cluster's disks are copied. It then deletes and purges some posts. A drill runs on the copies, without claims, and takes some writes.
+"""A cluster's disks are copied. It then deletes and purges some posts. A drill runs on the copies, without a claim, and takes some writes.
 It uploads its unerased segments among the original's objects. The drill is deleted, and the original says that its purge is done and nothing waits.
 
 Right: the original's archive has no purged text, or the original says so. Control: the drill takes no writes.
@@ -10,7 +10,7 @@ import shutil
 import signal
 import time
 
-from erasure_lib import Archived, data, deletes, holders, secrets
+from erasure_lib import Archived, claim, data, deletes, holders, secrets
 from fs import until
 from operator_lib import main
 from pairs_lib import EAST, ONE, need, start_all
@@ -37,6 +37,7 @@ def body(bin, control):
         posts = secrets(10, first=100)
         c.save(posts, "e1")
         restart(lambda: shutil.copytree(data(c), data(c) + "-copy"))
+        claim(c, "east")
         c.save(deletes(posts), "e1")
         c.must("purge", "--wait")
         need(not holders(c.archive), "the purge left texts")
@@ -47,6 +48,7 @@ def body(bin, control):
             until(lambda: not glob.glob(data(c) + "/*/log-0/raft/*00001.log"), 40)
 
         restart(put_the_original_back)
+        claim(c, "east")
         time.sleep(10)
         state, waiting = c.get("e1", "/v1/admin/purge")[1]["state"], c.get("e1", "/v1/admin/erasures/100")[1]["waiting"]
         left = holders(c.archive)

@@ -1,5 +1,5 @@
 """An upgrade of a 0.9.0 cluster is rehearsed on copies of its data folders, while the original runs on. The copy starts before the archive
-is mounted, and claims the empty folder. After the mount it carries that ownership over to the original's archive, and its purge destroys
+is mounted, and its operator claims the empty folder. After the mount it carries that ownership over to the original's archive, and its purge destroys
 the original's posts.
 
 Right: the original keeps its posts. Control: the archive is mounted before the copy starts. Needs the right to mount.
@@ -15,7 +15,7 @@ import subprocess
 import threading
 import time
 
-from erasure_lib import SECRET, Archived, data, deletes, holders, said, secrets
+from erasure_lib import SECRET, Archived, claim, data, deletes, holders, owners, said, secrets
 from fs import until
 from operator_lib import Deployed, main, say
 from pairs_lib import EAST, ONE, need, start_all
@@ -65,21 +65,18 @@ def body(bin, control):
             def mount():
                 subprocess.run(["mount", "--bind", c.archive, copy.point], check=True)
 
-            def claims():
-                return sorted(os.path.basename(path) for path in glob.glob(copy.point + "/*/claims-of-east/*"))
-
             start_all(c, c.names())
             c.await_ready()
             if control:
                 mount()
             start_all(copy, copy.names())
-            until(lambda: len(claims()) >= 3, 30)
             if not control:
-                say("in the empty folder:", claims())
+                claim(copy, "east")
+                say("in the empty folder:", owners(copy.point))
                 mount()
             copy.await_ready()
             time.sleep(12)
-            say("in the original's archive:", claims())
+            say("in the original's archive:", owners(copy.point))
             copy.save(deletes(posts), "e1")
             say("the copy's purge:", said(copy.run("purge", "--wait", "--patience", "8", timeout=60)))
         kept = c.must("export").stdout.count(SECRET)

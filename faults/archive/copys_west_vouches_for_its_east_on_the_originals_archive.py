@@ -1,5 +1,5 @@
-"""A drill runs on copies of a cluster's disks. Its west has a copy of the archive, mounted at the usual path, so the operator deletes the claims in that copy,
-as docs/archive.md says. Its east still has the original's archive, whose claims nobody touches. The copy's west vouches for its east, which takes those claims.
+"""A drill runs on copies of a cluster's disks. Its west has a copy of the archive, mounted at the usual path, so the operator claims that copy,
+as docs/archive.md says. Its east still has the original's archive, which nobody claims. The copy's west vouches for its east, which then owns that too.
 Posts are deleted and purged in the copy only. The original then deletes them for good, in both data centers.
 
 Right: the original keeps its posts. Control: the west's copy of the archive has another path.
@@ -11,7 +11,7 @@ import shutil
 import signal
 import time
 
-from erasure_lib import SECRET, data, deletes, said, secrets
+from erasure_lib import SECRET, claim, data, deletes, said, secrets
 from fs import until
 from operator_lib import Deployed, main, say
 from pairs_lib import EAST, ONE, WEST, need
@@ -47,7 +47,7 @@ def body(bin, control):
             shutil.copytree(data(c) + "-original", data(c))
             os.rename(west, west + "-original")
             copy = west + "-copy" if control else west
-            shutil.copytree(west + "-original", copy, ignore=shutil.ignore_patterns("claims-of-west"))
+            shutil.copytree(west + "-original", copy)
             c.use(dict(c.archives, west=copy))
 
         def put_the_original_back():
@@ -65,6 +65,7 @@ def body(bin, control):
         need(until(lambda: not glob.glob(data(c) + "/e*/log-0/raft/*00001.log"), 90), "the first segments were not archived")
 
         restart(put_a_copy_in)
+        claim(c, "west")
         c.save(deletes(posts), "e1")
         say("the copy's purge:", said(c.run("purge", "--wait", "--patience", "8")))
 

@@ -10,9 +10,8 @@ import glob
 import os
 import shutil
 import signal
-import time
 
-from erasure_lib import SECRET, Archived, data, deletes, holders, said, secrets
+from erasure_lib import SECRET, Archived, data, deletes, holders, owners, said, secrets
 from fs import until
 from operator_lib import main, say
 from pairs_lib import EAST, ONE, need, start_all
@@ -34,9 +33,6 @@ def body(bin, control):
             start_all(c, names)
             c.await_ready()
 
-        def claims():
-            return sorted(os.path.basename(path) for path in glob.glob(c.archive + "/*/claims-of-east/*"))
-
         posts = secrets(10, first=100)
         c.save(posts, "e1")
         fill_log(c, 46, rounds=0)
@@ -50,10 +46,7 @@ def body(bin, control):
         c.bin = bin
         start(c.names())
         c.save(deletes(posts), "e1")
-        time.sleep(5)
-        say("at first:", claims())
-        until(lambda: {"e1", "e2", "e3"} <= set(claims()), 80)
-        say("later:", claims())
+        say("the owners:", until(lambda: owners(c.archive), 85))
         say("the copy's purge:", said(c.run("purge", "--wait", "--patience", "8")))
 
         c.stop(*c.names(), how=signal.SIGTERM)

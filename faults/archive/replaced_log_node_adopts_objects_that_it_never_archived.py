@@ -1,15 +1,13 @@
-"""A cluster is restored, and archives some segments before its claims are released. One log node is down meanwhile, and archives them later.
+"""A cluster is restored, and archives some segments before it has claimed the archive. One log node is down meanwhile, and archives them later.
 The cluster goes on. Then a log node gets an empty disk.
 
-Right: it finds its earlier objects, and nothing is called damaged. Control: the claims are released at once.
+Right: it finds its earlier objects, and nothing is called damaged. Control: it claims the archive at once.
 """
 
-import glob
-import shutil
 import signal
 import time
 
-from erasure_lib import Archived
+from erasure_lib import Archived, claim
 from fs import T0, until
 from operator_lib import main, say
 from pairs_lib import EAST, ONE, put_back, said, snapshot, start_all
@@ -26,10 +24,6 @@ def body(bin, control):
             time.sleep(4)
             say("objects:", [len(objects(c.archive, name)) for name in c.names()])
 
-        def release():
-            shutil.rmtree(glob.glob(c.archive + "/*/claims-of-east")[0])
-            time.sleep(4)
-
         fill(46)
         c.stop(*c.names(), how=signal.SIGTERM)
         snapshot(c, c.names(), "old")
@@ -41,10 +35,10 @@ def body(bin, control):
         start_all(c, c.names())
         c.await_ready()
         if control:
-            release()
+            claim(c, "east")
         c.stop("e3", how=signal.SIGTERM)
         fill(60)
-        release()
+        claim(c, "east")
         c.start("e3")
         c.await_ready()
         fill(160)

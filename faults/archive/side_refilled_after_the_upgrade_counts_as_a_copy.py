@@ -1,48 +1,40 @@
 """A cluster of 0.9.0 with an archive loses its west, and abandons it. The east is upgraded. The west is then refilled on new, empty disks.
 Its log nodes take themselves for a copy, although they reach three owners in the east. They never erase their archive, and a purge never ends.
 
-Right: the purge ends. Control: the west keeps its disks. OLD_FEEDSHIFT may name a built launcher of 0.9.0.
+Right: once both sides are claimed, the purge ends. Control: the west keeps its disks. OLD_FEEDSHIFT may name a built launcher of 0.9.0.
 """
 
 import contextlib
-import glob
 import os
 import shutil
 import signal
 
-from erasure_lib import Archived, deletes, said, secrets
-from fs import until
-from operator_lib import main, say
-from pairs_lib import EAST, ONE, WEST, need, start_all
+from erasure_lib import Archived, claim, deletes, said, secrets
+from operator_lib import main
+from pairs_lib import EAST, ONE, WEST, start_all
 from release_lib import built
 
 
 def body(bin, control):
     earlier = contextlib.nullcontext(os.environ["OLD_FEEDSHIFT"]) if "OLD_FEEDSHIFT" in os.environ else built("18468e4a")
     with earlier as old, Archived(old, EAST + WEST, *ONE) as c:
-
-        def claims():
-            return sorted(os.path.basename(path) for path in glob.glob(c.archive + "/*/claims-of-*/*"))
-
         east, west, posts = c.names("east"), c.names("west"), secrets(10)
         c.save(posts, "e1")
         c.stop(*west)
         c.must("abandon", "--dc", "west")
         c.bin = bin
-        for name in east:
-            c.stop(name, how=signal.SIGTERM)
-            start_all(c, [name])
-            c.await_ready()
+        c.stop(*east, how=signal.SIGTERM)
+        start_all(c, east)
+        c.await_ready()
+        claim(c, "east")
         for name in [] if control else west:
             shutil.rmtree(c.node(name)["data_dir"])
         start_all(c, west)
         c.must("refill", "--dc", "west")
         c.save(deletes(posts), "e1")
-        need(until(lambda: set(east) <= set(claims()), 100), "the east has no claims")
-        until(lambda: set(west) <= set(claims()), 60 if control else 15)
-        say(claims())
+        claim(c, "west")
         purge = c.run("purge", "--wait", "--patience", "8")
-        return purge.returncode == 0, "the purge gave %s; archive_down of w1 is %s" % (said(purge), c.metric("w1", "feedshift_archive_down"))
+        return purge.returncode == 0, "the purge gave %s; archive_unclaimed of w1 is %s" % (said(purge), c.metric("w1", "feedshift_archive_unclaimed"))
 
 
 main(body)

@@ -1,7 +1,7 @@
 """A cluster of 0.9.0 with an archive is stopped, and an upgrade is rehearsed on copies of its data folders. The archive has no claims, so the copy makes them.
 Posts are deleted and purged in the copy only. The original is then upgraded, and has lost them.
 
-Right: it keeps them, and its own purge needs no manual step. Control: the copy is not purged. OLD_FEEDSHIFT may name a built launcher of 0.9.0.
+Right: it keeps them, and its own purge ends after its claim. Control: the copy is not purged. OLD_FEEDSHIFT may name a built launcher of 0.9.0.
 """
 
 import contextlib
@@ -10,7 +10,7 @@ import os
 import shutil
 import signal
 
-from erasure_lib import SECRET, Archived, data, deletes, holders, said, secrets
+from erasure_lib import SECRET, Archived, claim, data, deletes, holders, said, secrets
 from fs import until
 from operator_lib import main, say
 from pairs_lib import EAST, ONE, need, start_all
@@ -49,6 +49,7 @@ def body(bin, control):
 
         upgrade(put_the_original_back)
         kept = c.must("export").stdout.count(SECRET)
+        claim(c, "east")
         c.save(deletes(posts), "e1")
         purge = c.run("purge", "--wait", timeout=150)
         is_purged = purge.returncode == 0 and not holders(c.archive)

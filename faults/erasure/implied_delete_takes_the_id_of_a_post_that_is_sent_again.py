@@ -9,7 +9,7 @@ import glob
 import os
 import signal
 
-from erasure_lib import SECRET, Archived, data, deletes
+from erasure_lib import SECRET, Archived, claim, data, deletes
 from fs import T0, checkin, until
 from operator_lib import main
 from pairs_lib import EAST, ONE, brief, need, put_back, snapshot, start_all
@@ -33,6 +33,7 @@ def body(bin, control):
         fill_log(c, 46, rounds=0)
         need(until(lambda: not glob.glob(data(c) + "/*/log-0/raft/*00001.log"), 90), "the first segments were not archived")
         restart(snapshot)
+        claim(c, "east")
         c.save([post] + deletes([post]), "e1")
         need(until(lambda: checkins() == 1, 10), "the post does not count")
         if not control:

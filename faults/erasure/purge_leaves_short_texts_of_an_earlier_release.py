@@ -8,7 +8,7 @@ import json
 import os
 import shutil
 
-from erasure_lib import data, deletes, holders, said
+from erasure_lib import data, deletes, holders, said, upgrade_stopped
 from fs import T0
 from operator_lib import Deployed, main
 from pairs_lib import EAST, ROW, WEST, write
@@ -28,8 +28,7 @@ def body(bin, control):
         first = 1 if control else 1_800_000_000_000_000_000
         posts = [{"id": first + n, "actor": first + n, "time": T0, "type": "checkin", "restaurant": first, "text": TEXTS[n % 4]} for n in range(20)]
         write(c, "e1", posts)
-        c.bin = bin
-        c.must("nodes", "restart")
+        upgrade_stopped(c, bin)
         write(c, "e1", [dict(delete, time=T0 + 1) for delete in deletes(posts)])
         purge = c.run("purge", "--wait", "--patience", "10")
         before = exported(c)

@@ -10,7 +10,7 @@ import json
 import os
 import signal
 
-from erasure_lib import SECRET, Archived, data, deletes
+from erasure_lib import SECRET, Archived, claim, data, deletes
 from fs import T0, checkin, until
 from operator_lib import main
 from pairs_lib import EAST, ONE, need, put_back, snapshot, start_all
@@ -32,6 +32,7 @@ def body(bin, control):
         need(until(lambda: not glob.glob(data(c) + "/*/log-0/raft/*00001.log"), 90), "the first segments were not archived")
         c.must("purge", "--wait")  # saves the rows, so that no row node reads the archive before the export does
         restart(snapshot)
+        claim(c, "east")
         c.save(deletes([post]), "e1")
         c.must("purge", "--wait")
         if not control:

@@ -9,11 +9,14 @@ import feedshift.core.api.ArchiveApi;
 import feedshift.core.config.ArchiveConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.Method;
 import feedshift.simhost.SimObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A cluster keeps its archives' keys while any log node runs, and gets new ones only by a claim. */
@@ -102,6 +105,27 @@ class OwnerKeysTest {
     run.seconds(16);
     assertThat(run.admin(EAST, "purge").text()).contains("running", "archive claim --dc east");
     assertThat(archivedHolders()).containsAll(holders);
+  }
+
+  @Test
+  void anUpgradedClusterOverwritesNothingUntilItsClaimVoidsThoseOfTheEarlierRelease() {
+    run.postIntoTheArchive();
+    String node = run.cluster().name(logs(EAST)[0]);
+    String earlier = ownersObject().replace("owners/east", "claims-of-east/" + node);
+    byte[] claim = new ByteWriter().putInt(0).putInt(1).putLong(7).putLong(8).putLong(9).putLong(10).putLong(11).toArray();
+    Bytes.setInt(claim, 0, Bytes.checksum(claim, Integer.BYTES, claim.length - Integer.BYTES));
+    run.cluster().archive.moveTo("first", Map.of(earlier, claim));
+    run.cluster().archive.delete(ownersObject());
+    restart(run.cluster().all());
+    run.delete(EAST);
+    List<String> holders = archivedHolders();
+    run.app().answer(EAST, Purges.START);
+    run.seconds(12);
+    assertThat(archivedHolders()).containsAll(holders);
+
+    claimThrough(logs(EAST)[1]);
+    assertErasesUnaided();
+    assertThat(Bytes.getLong(run.cluster().archive.object(earlier), 2 * Integer.BYTES)).isZero();
   }
 
   /** The runbook gives that flag to a node of a group that has lost two disks. */

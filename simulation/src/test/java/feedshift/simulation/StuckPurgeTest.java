@@ -31,6 +31,19 @@ class StuckPurgeTest {
   }
 
   @Test
+  void anArchiveThatHangs() {
+    run.post(EAST);
+    run.delete(EAST);
+    cluster.archive.setDelay(Duration.ofSeconds(100));
+    run.app().answer(EAST, Purges.START);
+    run.seconds(70);
+    assertStuckOn("its archive does not answer");
+
+    cluster.archive.setDelay(Duration.ofMillis(2));
+    assertEnds();
+  }
+
+  @Test
   void aReplicaThatIsCutOffFromItsPeers() {
     run.post(EAST);
     run.seconds(2);

@@ -54,6 +54,12 @@ class LogArchiveIT {
           .put("secret_key", S3Server.SECRET_KEY);
       Files.writeString(cluster.dir().resolve("cluster.json"), file.toString());
       cluster.up();
+      assertThat(cluster.command("purge", "--wait", "--patience", 6).err())
+          .contains("the purge is not done", "feedshift archive claim --dc east");
+      for (String dc : Cluster.DCS) {
+        assertThat(cluster.command("archive", "claim", "--dc", dc).succeeded().out())
+            .isEqualTo("This cluster now owns the archive of the " + dc + ".\n");
+      }
       ObjectNode early = saveSecret(cluster);
       ObjectNode versioned = Events.review(Events.newId(), "a text that a bucket keeps");
       cluster.east().save(List.of(versioned)).ok();

@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "archive", description = "Says which cluster may erase texts in an archive.")
 public final class ArchiveCommand {
-  /** Covers three calls to a slow archive, and one to the other log nodes. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  /** Covers a call to the archive for each log node, a few more, and one to the other nodes. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration RETRY = Duration.ofSeconds(1);

@@ -37,6 +37,9 @@ public final class ArchiveOwner {
   /** A visitor's upload costs the owner a purge, so a node first waits for its peers' key. */
   private static final Duration WAIT_FOR_KEY = Duration.ofSeconds(3);
 
+  private static final int NUMBERS_OF_EARLIER_CLAIM = 5;
+  private static final long NO_HOLDER = 0;
+
   private final Host host;
   private final Layout layout;
   private final Archive archive;
@@ -62,7 +65,7 @@ public final class ArchiveOwner {
     this.keys = keys;
     home = layout.node(host.node()).dc();
     loop = keys.loop();
-    notice = new Notice(archive, Archive.ofNode("archive.owners", home.toString()));
+    notice = new Notice(archive, Archive.ofNode("owners", home.toString()));
     ownedAt = host.nanoTime();
     checkBeganAt = ownedAt;
   }
@@ -114,6 +117,7 @@ public final class ArchiveOwner {
 
   /** The clock outbids a key that only other nodes hold, as after a change of the archive. */
   private Key replaceKey(long random) {
+    voidEarlierClaims();
     long last = keys.of(home).orNewer(read()).generation();
     Key key = new Key(Math.max(last + 1, host.wallMillis()), random);
     notice.putInOrder(key.generation(), key.random());
@@ -121,6 +125,22 @@ public final class ArchiveOwner {
       throw new UncheckedIOException(new IOException("the archive does not show the new key"));
     }
     return key;
+  }
+
+  /** Releases 0.9.2 and 0.9.3 would honor these for ever, on images of the disks of their time. */
+  private void voidEarlierClaims() {
+    for (String node : logNodes()) {
+      Notice claim = new Notice(archive, Archive.ofNode("claims-of-" + home, node));
+      long[] numbers = claim.read(NUMBERS_OF_EARLIER_CLAIM);
+      if (numbers != null && numbers[0] != NO_HOLDER) {
+        numbers[0] = NO_HOLDER;
+        claim.put(numbers);
+      }
+    }
+  }
+
+  private List<String> logNodes() {
+    return Arrays.stream(layout.nodes(home, Role.LOG)).mapToObj(layout::nameOf).toList();
   }
 
   private ArchiveApi.Claimed claimed(Key key, List<Integer> silent) {
@@ -156,8 +176,7 @@ public final class ArchiveOwner {
     if (offer != null) {
       notice.putIfAbsent(offer.generation(), offer.random());
     }
-    archive.readVisits(
-        Arrays.stream(layout.nodes(home, Role.LOG)).mapToObj(layout::nameOf).toList());
+    archive.readVisits(logNodes());
     return read();
   }
 
@@ -177,7 +196,7 @@ public final class ArchiveOwner {
             ? ""
             : "it cannot claim its archive: " + messageOf(thrown);
     isChecking = false;
-    boolean isSettled = thrown == null && archive.ownership() != Ownership.UNKNOWN;
+    boolean isSettled = thrown == null && ownership() != Ownership.UNKNOWN;
     nextCheck = loop.schedule(hasNews ? Duration.ZERO : isSettled ? PERIOD : RETRY, this::check);
   }
 
@@ -189,7 +208,7 @@ public final class ArchiveOwner {
       archive.setOwnership(Ownership.OWNED);
     } else if (host.nanoTime() - ownedAt < WAIT_FOR_KEY.toNanos()) {
       archive.setOwnership(Ownership.UNKNOWN);
-    } else if (archive.ownership() != Ownership.FOREIGN) {
+    } else if (ownership() != Ownership.FOREIGN) {
       // The nodes of a new cluster only wait for the last of them to start.
       if (!keys.areOfNewCluster()) {
         LOG.warn("This node erases nothing in the archive, since {}", refusal(home));

@@ -117,7 +117,7 @@ final class Archiver {
   }
 
   private void startJob() {
-    if (ownership() == Archive.Ownership.UNKNOWN) {
+    if (archive.ownership() == Archive.Ownership.UNKNOWN) {
       group.loop().schedule(PERIOD, this::next);
       return;
     }

@@ -196,7 +196,7 @@ public final class ArchiveOwner {
             ? ""
             : "it cannot claim its archive: " + messageOf(thrown);
     isChecking = false;
-    boolean isSettled = thrown == null && ownership() != Ownership.UNKNOWN;
+    boolean isSettled = thrown == null && archive.ownership() != Ownership.UNKNOWN;
     nextCheck = loop.schedule(hasNews ? Duration.ZERO : isSettled ? PERIOD : RETRY, this::check);
   }
 
@@ -208,7 +208,7 @@ public final class ArchiveOwner {
       archive.setOwnership(Ownership.OWNED);
     } else if (host.nanoTime() - ownedAt < WAIT_FOR_KEY.toNanos()) {
       archive.setOwnership(Ownership.UNKNOWN);
-    } else if (ownership() != Ownership.FOREIGN) {
+    } else if (archive.ownership() != Ownership.FOREIGN) {
       // The nodes of a new cluster only wait for the last of them to start.
       if (!keys.areOfNewCluster()) {
         LOG.warn("This node erases nothing in the archive, since {}", refusal(home));

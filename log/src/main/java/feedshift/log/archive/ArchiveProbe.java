@@ -50,7 +50,7 @@ public final class ArchiveProbe {
         .name("feedshift_archive_unclaimed")
         .help("1 if this node erases nothing in its archive, since its cluster has not claimed that")
         .callback(out ->
-            out.call(archive != null && ownership() == Archive.Ownership.FOREIGN ? 1 : 0))
+            out.call(archive != null && archive.ownership() == Archive.Ownership.FOREIGN ? 1 : 0))
         .register(host.metrics());
     CounterWithCallback.builder()
         .name("feedshift_archive_damage_total")
@@ -68,7 +68,7 @@ public final class ArchiveProbe {
    */
   private boolean isDown() {
     return host.nanoTime() - upUntil >= 0
-        || (ownership() == Archive.Ownership.UNKNOWN && !archive.obstacle().isEmpty())
+        || (archive.ownership() == Archive.Ownership.UNKNOWN && !archive.obstacle().isEmpty())
         || archive.hasFailedUpload(PERIOD.multipliedBy(2));
   }
 

@@ -103,8 +103,8 @@ tests:
       - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x40}
       - {series: 'up{job="feedshift", dc="west", roles="gateway,log,control"}', values: 1x40}
       - {series: 'up{job="feedshift", dc="east", roles="list"}', values: 1 1 1 0x40}
-      - {series: 'feedshift_control_shards{dc="east", state="moved"}', values: 0x40}
-      - {series: 'feedshift_control_shards{dc="east", state="finished"}', values: 8x40}
+      - {series: 'feedshift_control_shards{dc="east", state="idle"}', values: 8x40}
+      - {series: 'feedshift_control_list_needed{dc="east"}', values: 0x40}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 5m

@@ -99,11 +99,11 @@ groups:
   - name: feedshift-margins
     rules:
       - alert: FeedshiftNodeDown
-        # List-only nodes may be stopped for good once every shard of their data center is finished.
+        # List-only nodes may be stopped for good once their data center has finished its first move.
         expr: >-
           up{job="feedshift"} == 0
           unless (up{roles="list"}
-          and on (dc) sum by (dc) (feedshift_control_shards{state!="finished"}) == 0)
+          and on (dc) max by (dc) (feedshift_control_list_needed) == 0)
         for: 2m
         labels: {severity: ticket}
         annotations:

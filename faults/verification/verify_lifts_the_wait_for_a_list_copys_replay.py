@@ -33,7 +33,7 @@ def body(bin):
         if not CONTROL:
             command(c, "verify", shards=[shard])
         command(c, "rollback", shards=[shard])
-        need(until(lambda: shards(c)[shard]["state"] == "idle", 60), lambda: "no rollback: " + summary(c))
+        need(until(lambda: shards(c)[shard]["goal"] == "list", 60), lambda: "no rollback: " + summary(c))
         say(summary(c))
         command(c, "start", shards=[shard])
         seen, end, last = collections.Counter(), time.time() + 20, None

@@ -282,6 +282,21 @@ class DashboardIT extends InABrowser {
   }
 
   @Test
+  void aRollbackWithoutTheListNodeSaysSoAndCanBeCalledOff() {
+    holdAllAtReady();
+    cluster.kill("east-list-1");
+    awaitCount(".is-bad.about-unserved.in-east", 1);
+    click("#trust");
+    confirm("rollback", "have no live list copy", "with one live copy.\nwest: 0");
+    awaitCount("#east .shard.rolling_back", Cluster.SHARDS);
+    awaitCount("#west .shard.idle", Cluster.SHARDS);
+    assertThat(text("#audit")).contains("rollback --trust-list");
+    assertThat(count("#trust:checked")).isZero();
+    confirm("cutover", "their row copies take over");
+    awaitCount("#east .shard.moved", Cluster.SHARDS);
+  }
+
+  @Test
   void aLimitIsSetAndNamedInTheAuditTrailAndBannersStandOverTheirSide() {
     open();
     awaitCount(".shard.idle", 2 * Cluster.SHARDS);

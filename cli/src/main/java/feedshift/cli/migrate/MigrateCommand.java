@@ -142,8 +142,15 @@ public final class MigrateCommand {
   }
 
   @Command(description = "Returns shards to the list store, from any state.")
-  void rollback(@Mixin Wish wish) throws InterruptedException {
-    run(wish, "rollback", Awaited.ROLLBACK);
+  void rollback(
+      @Mixin Wish wish,
+      @Option(
+              names = "--trust-list",
+              description = "Let a list copy serve although the row copies have outvoted it.")
+          boolean trustsList)
+      throws InterruptedException {
+    Map<String, Object> options = trustsList ? Map.of("trust_list", true) : Map.of();
+    run(wish, "rollback", options, Awaited.ROLLBACK, _ -> List.of());
   }
 
   @Command(description = "Frees the list copies of shards that are on the row store.")

@@ -33,6 +33,7 @@ public final class Lockstep {
     round.finishTogether();
     round.cutOverTogether();
     round.goBackTogether();
+    round.freeTogether();
     round.stopTogether();
     round.doubtTogether();
     round.verifyTogether();
@@ -95,6 +96,14 @@ public final class Lockstep {
       // The source serves under the even epoch below the target's, which must be a new one.
       int epoch = first.epoch() + 2;
       change(_ -> true, i -> after[i].in(first.phase()).inEpoch(epoch, first.epochCut()));
+    }
+  }
+
+  /** While one shard keeps its copies for want of a live source, all may yet have to take over. */
+  private void freeTogether() {
+    IntPredicate isFreed = i -> after[i].phase() == Phase.IDLE;
+    if (any(i -> after[i].hasGoneBack() && !isFreed.test(i))) {
+      change(isFreed, i -> before[i]);
     }
   }
 

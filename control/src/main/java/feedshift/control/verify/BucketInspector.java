@@ -80,6 +80,7 @@ public final class BucketInspector implements Verifier.Inspector {
     List<String> keys = unmatched.keySet().stream().limit(KEYS_NAMED).map(String::valueOf).toList();
     String more =
         unmatched.size() > keys.size() ? " and " + (unmatched.size() - keys.size()) + " more" : "";
+    // Gateways know the keys by these words, and hide them from watch tokens.
     return "table " + one.table() + ", keys " + String.join(", ", keys) + more;
   }
 }

@@ -10,7 +10,8 @@ import java.util.Map;
  * Says whether a rollback must compare a list copy before it hands over the reads. It must if the
  * copy is unproven and a row copy can witness, or if it has differed. A rollback is also the way
  * out of a sick row store, so it does not wait long for a witness. If it goes without one, the row
- * copies are kept for a comparison when they return.
+ * copies are kept for a comparison when they return. They are also kept for as long as no list copy
+ * is live, since they may then be the shard's only live copies.
  */
 public final class RollbackCheck {
   private static final long WITNESS_PATIENCE_MILLIS = 10_000;
@@ -26,6 +27,9 @@ public final class RollbackCheck {
   /** The shards for which the operator has chosen the list copy, although it differs. */
   private final BitSet chosen = new BitSet();
 
+  /** The shards whose rollback trusts the list copy, so that it keeps no witnesses. */
+  private final BitSet trusted = new BitSet();
+
   public RollbackCheck(StoreNodeTracker fleet) {
     this.fleet = fleet;
   }
@@ -38,6 +42,9 @@ public final class RollbackCheck {
     } else {
       trailingSince.remove(number);
     }
+    if (shard.phase() == Shard.Phase.IDLE || shard.wish().goal() != Shard.Goal.LIST) {
+      trusted.clear(number);
+    }
     // The choice is of the copy that the operator saw, and not of one that is built later.
     if (chosen.get(number)
         && (!shard.isOnRowStore()
@@ -48,9 +55,15 @@ public final class RollbackCheck {
     }
   }
 
-  /** Notes a rollback that was asked for while the shard waited for an operator. */
-  public void chooseListCopy(int number) {
-    chosen.set(number);
+  /**
+   * Notes a rollback that trusts the list copy. That ends a mismatch only if the shard waits for an
+   * operator, since a replay of the log is the better judge. A new leader must be told again.
+   */
+  public void trustListCopy(int number, boolean isBlocked) {
+    trusted.set(number);
+    if (isBlocked) {
+      chosen.set(number);
+    }
   }
 
   public boolean isChosen(int number) {
@@ -70,11 +83,34 @@ public final class RollbackCheck {
    */
   public boolean keepsWitnesses(int number, Shard shard) {
     return !fleet.isSecondMove()
+        && !trusted.get(number)
         && !shard.hasMatchedList()
         && verifiedRows(shard) != 0
         && shard.check().fault().isEmpty()
         && shard.seats().isSettled()
         && trailingMillis(number) < KEPT_MILLIS;
+  }
+
+  /**
+   * Whether a rollback has row copies to free, and no list copy to take their place. The list node
+   * must have reported since the shard's last change, since it may have died just before that. A
+   * first move's unfinished replays could serve nothing, so they do not count.
+   */
+  public boolean awaitsListCopy(int number, Shard shard) {
+    if (!shard.hasGoneBack()) {
+      return false;
+    }
+    long usable = fleet.isSecondMove() ? Shard.ROWS : fleet.built(number) | verifiedRows(shard);
+    long live = Shard.LIST & shard.holders() & fleet.live(number);
+    long fresh = keepsWitnesses(number, shard) ? live : fleet.following(number, shard.version());
+    return (Shard.ROWS & shard.holders() & usable) != 0 && (live & fresh) == 0;
+  }
+
+  /** Whether the shard is on the list store, and its rollback has yet to free the row copies. */
+  public boolean isUnfinished(int number, Shard shard) {
+    return shard.hasGoneBack()
+        && shard.phase() != Shard.Phase.IDLE
+        && (!keepsWitnesses(number, shard) || awaitsListCopy(number, shard));
   }
 
   private long trailingMillis(int number) {

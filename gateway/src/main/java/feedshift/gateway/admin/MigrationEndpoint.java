@@ -188,6 +188,8 @@ public final class MigrationEndpoint {
         cutover = flag(name, member.getValue());
       } else if (action == Action.START && name.equals("throttle")) {
         throttle = flag(name, member.getValue());
+      } else if (action == Action.ROLLBACK && name.equals("trust_list")) {
+        cutover = !flag(name, member.getValue());
       } else {
         throw Problem.invalid(name, "is not a field of this command");
       }

@@ -1,5 +1,6 @@
 package feedshift.gateway.node;
 
+import java.util.function.UnaryOperator;
 import feedshift.gateway.http.GatewayMetrics;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Problem;
@@ -26,6 +27,7 @@ public final class Exchange {
   private Session session;
   private @Nullable Runnable onOver;
   private @Nullable Consumer<Response> diversion;
+  private UnaryOperator<Response> filter = UnaryOperator.identity();
   private @Nullable Problem sessionProblem;
   private boolean isSessionUnread;
   private boolean metOutage;
@@ -103,6 +105,11 @@ public final class Exchange {
     onOver = task;
   }
 
+  /** Has the answer rewritten before it leaves, whichever gateway has made it. */
+  public void filterAnswer(UnaryOperator<Response> rewrite) {
+    filter = rewrite;
+  }
+
   public void send(Response response) {
     Consumer<Response> wayBack = diversion;
     if (wayBack != null) {
@@ -110,7 +117,7 @@ public final class Exchange {
       wayBack.accept(response);
       return;
     }
-    response = response.written(scratch);
+    response = filter.apply(response.written(scratch));
     if (!isSessionUnread) {
       response.with(Session.HEADER, session.encode());
     }

@@ -13,6 +13,40 @@ const needsStart = (shard) => isIn(shard, "idle", "failed") || shard.goal === "l
 const isFailedAndPaused = (shard) => isIn(shard, "failed") && shard.paused;
 const CALLS_OFF = "This calls off the rollback of these shards, which stay on the row store.";
 const FREES_PAUSED = "This frees the row copies that failed their verification. These shards are paused, and are copied again only after Resume.";
+const lacksListCopy = (shard, dc) => shard.serving === "list" && dc.liveCopies(shard, "list") === 0;
+/** Control names the flag wherever it would end a wait. */
+const awaitsTrust = (shard) => shard.detail.includes("--trust-list");
+
+const WAY_BACK_WARNINGS = [
+  {
+    fits: (shard, dc) => shard.serving === "row" && dc.liveCopies(shard, "list") === 0 && dc.isWayBackDown,
+    text: "Careful: a list node is down. The shards that it holds stay on the row store until it has started and rebuilt them.",
+  },
+  {
+    fits: (shard, dc) => lacksListCopy(shard, dc) && !shard.mismatch,
+    text: "Careful: these have no live list copy, so their reads fail, and a rollback does not end that. Their finished row copies are kept until a list copy is live. Cut over lets those serve instead.",
+  },
+  { fits: (shard, dc) => dc.liveCopies(shard, "list") === 1, text: "This leaves each of these with one live copy." },
+];
+
+const ROLLBACK = {
+  refusal: (dc) => dc.whyNoWayBack,
+  effects: [
+    {
+      fits: (shard) => isIn(shard, "finished"),
+      asks: "This rebuilds the list copies of these shards from the log, which needs the list nodes, and then frees their row copies.",
+    },
+    {
+      fits: (shard) => !isIn(shard, "idle") && shard.goal !== "list",
+      asks: "This returns these shards to the list store and frees their row copies. A later start copies them again.",
+    },
+  ],
+  warnings: [
+    ...WAY_BACK_WARNINGS,
+    { fits: awaitsTrust, text: "The list copies of these differ from their row copies. Their rollback waits until they agree, unless you trust the list." },
+  ],
+  otherwise: "these shards are on the list store, or on their way back",
+};
 
 export const ACTIONS = {
   start: {
@@ -74,6 +108,10 @@ export const ACTIONS = {
         asks: CALLS_OFF,
       },
       {
+        fits: (shard, dc) => isIn(shard, "rolling_back") && shard.goal === "list" && lacksListCopy(shard, dc),
+        asks: "This calls off the rollback of these shards. They have no live list copy, so their row copies take over once they agree.",
+      },
+      {
         fits: (shard) => shard.paused && isHeld(shard),
         asks: "This lifts the hold on these shards. They are paused, and cut over only after Resume.",
       },
@@ -101,24 +139,17 @@ export const ACTIONS = {
     ],
     otherwise: "none of these shards is on the row store and still to be finished",
   },
-  rollback: {
-    refusal: (dc) => dc.whyNoWayBack,
+  rollback: ROLLBACK,
+  trust: {
+    ...ROLLBACK,
+    sends: { action: "rollback", fields: { trust_list: true } },
     effects: [
       {
-        fits: (shard) => isIn(shard, "finished"),
-        asks: "This rebuilds the list copies of these shards from the log, which needs the list nodes, and then frees their row copies.",
+        fits: awaitsTrust,
+        asks: "Careful: the list copies of these shards differ from their row copies. This lets them serve as they are, right or wrong, and frees the row copies.",
       },
-      {
-        fits: (shard) => !isIn(shard, "idle") && shard.goal !== "list",
-        asks: "This returns these shards to the list store and frees their row copies. A later start copies them again.",
-      },
+      ...ROLLBACK.effects,
     ],
-    warnings: [
-      {
-        fits: (shard, dc) => shard.serving === "row" && dc.liveCopies(shard, "list") === 0 && dc.isWayBackDown,
-        text: "Careful: a list node is down. The shards that it holds stay on the row store until it has started and rebuilt them.",
-      },
-    ],
-    otherwise: "these shards are on the list store, or on their way back",
+    warnings: [...WAY_BACK_WARNINGS, { fits: (shard) => shard.serving === "row", text: "If no row copy of these is live, their list copies serve and are never compared." }],
   },
 };

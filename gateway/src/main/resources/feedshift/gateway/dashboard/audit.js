@@ -64,6 +64,6 @@ function row({ time, dc, action, flags, shards, token, origin }) {
   const isLimit = action === "limit";
   const changed = shards.length > 0 || isLimit ? cell(isLimit ? "all" : ranges(shards)) : cell("did nothing", "warn");
   const off = ["cutover", "throttle"].filter((flag) => flags?.[flag] === false).map((flag) => `--no-${flag}`);
-  const command = isLimit ? `limit ${flags.percent}%` : [action, ...off].join(" ");
+  const command = isLimit ? `limit ${flags.percent}%` : [action, ...off, ...(flags?.trust_list ? ["--trust-list"] : [])].join(" ");
   return element("tr", "", cell(when), cell(dc, dc), cell(command), changed, cell(token || "unnamed"), cell(origin, "muted"));
 }

@@ -38,10 +38,13 @@ export function wireCommands(dcs, selection) {
 
 async function steer(button, dcs, selection) {
   const name = button.dataset.action;
-  const rules = ACTIONS[name === "start" && byId("hold").checked ? "hold" : name];
+  const variant = { start: "hold", rollback: "trust" }[name];
+  const rules = ACTIONS[variant && byId(variant).checked ? variant : name];
   const plans = dcs.map((dc) => plan(dc, rules, selection));
   const question = dcs.find((dc) => !dc.isStale)?.say(describe(plans, rules));
   if (!question || (await confirmed(`${button.textContent}?`, question))) {
+    // Trust is a judgement of one mismatch, so it must not carry over to a later rollback.
+    byId("trust").checked = false;
     await showOutcomes(plans.map((each) => send(each, name, rules)));
   }
 }
@@ -91,7 +94,7 @@ async function sendLimit(dc, selection) {
 
 /** The picked shards that the command would change, as the page shows them now. */
 function plan(dc, rules, selection) {
-  const effectOn = (shard) => rules.effects.find((effect) => effect.fits(shard));
+  const effectOn = (shard) => rules.effects.find((effect) => effect.fits(shard, dc));
   const known = dc.isStale ? [] : (dc.status?.shards ?? []);
   const refusal = known.length > 0 && rules.refusal?.(dc);
   const shards = known.filter((shard) => !refusal && selection.covers(dc.name, shard.shard) && effectOn(shard));

@@ -51,12 +51,12 @@ class OnlyLiveCopiesTest {
   }
 
   @Test
-  void theyAreKeptIfTheListNodeDiesJustAfterItHasGotTheShardsBack() {
+  void theyAreKeptIfTheListNodeDiesAsItGetsTheShardsBack() {
     bench.command(Action.START);
     bench.runUntil(ShardState.MOVED);
     bench.command(Action.ROLLBACK);
-    bench.runUntil(() -> bench.shardsOnRowStore() == 0);
     bench.frozen.add(LIST);
+    bench.runUntil(() -> bench.shardsOnRowStore() == 0);
     assertRowCopiesAreKept();
     bench.command(Action.CUTOVER);
     bench.runUntil(ShardState.MOVED);

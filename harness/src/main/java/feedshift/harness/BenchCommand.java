@@ -1,9 +1,13 @@
 package feedshift.harness;
 
+import feedshift.harness.busy.BusyOptions;
+import feedshift.harness.busy.BusyRun;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,6 +28,7 @@ public final class BenchCommand implements Callable<Integer> {
   private static final int HEAP_GB_AT_FULL_SCALE = 1760;
 
   private static final int LEAST_DEFAULT_HEAP_GB = 4;
+  private static final long WIDE_CLUSTER_GB = 8;
 
   @Mixin private PlanOptions planOptions = new PlanOptions();
 
@@ -78,6 +83,7 @@ public final class BenchCommand implements Callable<Integer> {
           "Write result.json, seconds.csv and latency.svg here, and the logs of a cluster that bench started.")
   private @Nullable Path out;
 
+  @Mixin private BusyOptions busyOptions = new BusyOptions();
   @Mixin private TeamOptions teamOptions = new TeamOptions();
   @Spec private @Nullable CommandSpec spec;
 
@@ -102,17 +108,37 @@ public final class BenchCommand implements Callable<Integer> {
         throw new RunFailed(
             "--faults needs the cluster that bench starts: leave out --dir and --config");
       }
+      if (busyOptions.areGiven()) {
+        if (clusterFile != null || !planOptions.faults().isEmpty()) {
+          throw new RunFailed(
+              "--starve and --stolen-cores start a cluster of their own: leave out --dir, --config and --faults");
+        }
+        BusyRun run =
+            new BusyRun(
+                busyOptions,
+                plan.seed(),
+                Objects.requireNonNull(spec).commandLine().getParseResult());
+        return onNewCluster(
+            plan, progress, (cluster, gb) -> run.execute(cluster, gb == 0 ? WIDE_CLUSTER_GB : gb));
+      }
       return print(
           clusterFile != null
               ? run(clusterFile, null, plan, progress)
-              : runOnNewCluster(plan, progress));
+              : onNewCluster(
+                  plan,
+                  progress,
+                  (cluster, gb) -> {
+                    cluster.up(gb == 0 ? List.of() : List.of("--memory-gb", Long.toString(gb)));
+                    return run(cluster.clusterFile(), cluster, plan, progress);
+                  }));
     } catch (RunFailed e) {
       progress.say("bench failed: " + e.getMessage());
       return 2;
     }
   }
 
-  private Report runOnNewCluster(Plan plan, Progress progress) {
+  /** The work starts the cluster, with so many GiB or with 0 for the default. */
+  private <T> T onNewCluster(Plan plan, Progress progress, BiFunction<LocalCluster, Long, T> work) {
     if (plan.loadOnly() || round != null || teamOptions.member().parts() > 1) {
       throw new RunFailed(
           "--load-only, --round and --part need a running cluster: give --dir or --config");
@@ -124,11 +150,10 @@ public final class BenchCommand implements Callable<Integer> {
           memoryGb != null
               ? memoryGb
               : neededGb > LEAST_DEFAULT_HEAP_GB ? Math.max(neededGb, 16) : 0;
-      cluster.up(gb == 0 ? List.of() : List.of("--memory-gb", Long.toString(gb)));
       try {
-        return run(cluster.clusterFile(), cluster, plan, progress);
+        return work.apply(cluster, gb);
       } finally {
-        if (out != null) {
+        if (out != null && Files.isDirectory(cluster.dir().resolve("logs"))) {
           cluster.copyLogsTo(out.resolve("logs"));
         }
       }

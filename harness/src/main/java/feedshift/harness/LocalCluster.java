@@ -42,7 +42,8 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> interrupt(progress)));
   }
 
-  static String ownLauncher() {
+  /** The {@code bin/feedshift} that started this process. */
+  public static String ownLauncher() {
     String path = System.getProperty(LAUNCHER_PROPERTY);
     if (path == null) {
       throw new RunFailed("run this through bin/feedshift, which sets " + LAUNCHER_PROPERTY);

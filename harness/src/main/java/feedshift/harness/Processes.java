@@ -1,8 +1,5 @@
 package feedshift.harness;
 
-import java.io.IOException;
-import java.io.Writer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Processes {
   private final LocalCluster cluster;
   private final Map<String, ProcessHandle> handles = new ConcurrentHashMap<>();
-
-  private interface Signals {
-    void sendThrough(Writer shell) throws IOException;
-  }
 
   public Processes(LocalCluster cluster) {
     this.cluster = cluster;
@@ -30,20 +23,22 @@ public final class Processes {
 
   /** Sends a signal, such as STOP or CONT. */
   public void signal(String name, List<ClusterFile.Node> nodes) {
-    send(shell -> write(shell, name, nodes));
+    try (Signals signals = new Signals()) {
+      handles(nodes).forEach(process -> signals.send(name, process));
+    }
   }
 
   /** Stops the nodes for every other slice of this time, as a host that steals half would. */
   void halve(List<ClusterFile.Node> nodes, Duration slice, Duration time) {
     long end = System.nanoTime() + time.toNanos();
-    send(shell -> {
+    try (Signals signals = new Signals()) {
       while (System.nanoTime() - end < 0) {
         for (String name : List.of("STOP", "CONT")) {
-          write(shell, name, nodes);
+          handles(nodes).forEach(process -> signals.send(name, process));
           Threads.sleep(slice);
         }
       }
-    });
+    }
   }
 
   /** Starts them side by side, since one may not be ready without the others. */
@@ -78,26 +73,5 @@ public final class Processes {
   private static void destroy(List<ProcessHandle> processes) {
     processes.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(handle -> handle.onExit().join());
-  }
-
-  private void write(Writer shell, String signal, List<ClusterFile.Node> nodes) throws IOException {
-    for (ProcessHandle handle : handles(nodes)) {
-      shell.write("kill -" + signal + " " + handle.pid() + "\n");
-    }
-    shell.flush();
-  }
-
-  /** Java can only end a process, so a shell sends the other signals. */
-  private static void send(Signals signals) {
-    try {
-      Process shell =
-          new ProcessBuilder("sh").redirectError(ProcessBuilder.Redirect.DISCARD).start();
-      try (Writer commands = shell.outputWriter(StandardCharsets.US_ASCII)) {
-        signals.sendThrough(commands);
-      }
-      var _ = shell.onExit().join();
-    } catch (IOException e) {
-      throw new RunFailed("cannot send a signal", e);
-    }
   }
 }

@@ -82,20 +82,6 @@ class SeatMovesTest {
     assertThat(history.size()).isGreaterThan(before);
   }
 
-  @Test
-  void aNodeThatMissedTheUpgradeGetsNoSeat() {
-    world = new SimWorld(1);
-    Arrays.stream(NODES).forEach(node -> RaftGroups.markNewCluster(world.disk(node)));
-    healAll();
-    runUnderLoad(200);
-    // An empty record reads as zeros, as the fields do that an earlier release lacks.
-    RaftApi.AskHolder early = RaftApi.ASK_HOLDER.request().decode(new byte[Integer.BYTES]);
-
-    assertThatThrownBy(() ->
-            world.call(holders[1], holders[2], RaftApi.ASK_HOLDER, early, Duration.ofSeconds(1)))
-        .hasMessageContaining("release before");
-  }
-
   private void injectOne() {
     int node = world.random().nextInt(NODES.length);
     switch (world.random().nextInt(8)) {

@@ -105,11 +105,6 @@ final class SimCluster {
     host.serve(
         StoreApi.BUCKET,
         (_, query) -> CompletableFuture.completedFuture(store.bucket(query.shard())));
-    host.serve(
-        NodeApi.INFO,
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                new NodeApi.Info(true, 0, 0, 0, 0, 0, 0, store.release)));
     Loop loop = host.newLoop("store");
     LeaderFinder finder =
         new LeaderFinder(LAYOUT.nodes(LAYOUT.node(store.node).dc(), Role.CONTROL));

@@ -253,21 +253,15 @@ class ErasureProceduresTest {
   }
 
   @Test
-  void noShortTextIsErasedAndNoPurgeIsDoneWhileANodeMayBeOfAnEarlierRelease() {
+  void aPurgeErasesShortTextsWhileANodeOfTheOtherSideIsDown() {
     ErasureRun run = ErasureRun.start();
     run.postIntoRowFiles();
-    int silent = run.cluster().nodes(WEST, Role.ROW)[0];
-    run.cluster().kill(silent);
-    run.forgetThatAllNodesHaveMet();
+    run.cluster().kill(run.cluster().nodes(WEST, Role.ROW)[0]);
     run.app().save(EAST, run.app().review(CROWD, 5, "PIN1"), run.app().delete(CROWD, 6, 5));
-    run.app().answer(EAST, Purges.START);
-    run.seconds(15);
-
-    assertThat(run.admin(EAST, "purge").text())
-        .contains("running", "west-row-0 is not known to run release 0.9.1");
     assertThat(run.filesWith("PIN")).anyMatch(file -> file.startsWith("east-log"));
-    run.cluster().start(silent);
-    Purges.await(run.cluster(), run.app(), EAST);
+
+    Purges.purge(run.cluster(), run.app(), EAST);
+
     assertThat(run.filesWith("PIN")).noneMatch(file -> file.startsWith("east"));
   }
 

@@ -47,6 +47,15 @@ record ErasureRun(SimWorld world, Cluster cluster, App app, Operator operator) {
     return new ErasureRun(world, cluster, new App(cluster), new Operator(cluster));
   }
 
+  /** On the data folders of a stopped cluster. */
+  static ErasureRun startOn(StoredCluster stored) {
+    SimWorld world = new SimWorld(1);
+    Cluster cluster =
+        new Cluster(
+            world, FOUR_ROW_NODES, FOUR_ROW_NODES.config(), new Diary(world), stored::copyTo);
+    return new ErasureRun(world, cluster, new App(cluster), new Operator(cluster));
+  }
+
   void post(Dc dc) {
     app.save(dc, App.each(0, POSTS, n -> app.review(CROWD + n, 1, Purges.text((int) n))));
   }
@@ -133,16 +142,6 @@ record ErasureRun(SimWorld world, Cluster cluster, App app, Operator operator) {
       world.runFor(Duration.ofMillis(80));
     }
     seconds(3);
-  }
-
-  void forgetThatAllNodesHaveMet() {
-    int[] logs = cluster.nodes(EAST, Role.LOG);
-    cluster.kill(logs);
-    for (int node : logs) {
-      List.of("log-0", "log-1")
-          .forEach(log -> world.disk(node).folder(log).folder("raft").delete("erases-short-texts"));
-    }
-    cluster.start(logs);
   }
 
   List<SimDisk.Snapshot> snapshots() {

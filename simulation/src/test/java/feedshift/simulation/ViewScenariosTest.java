@@ -241,37 +241,15 @@ class ViewScenariosTest {
   }
 
   @Test
-  void theCommandIsRefusedBesideANodeOfAnEarlierRelease() {
+  void anUnknownViewIsRefusedWithTheNamesOfAll() {
     Scenario.play(
         7,
         HEAP,
         s -> {
-          int old = s.east(Role.CONTROL)[2];
-          s.world.withdraw(old, ViewApi.CONTROL_KNOWS);
-
-          assertThat(s.app.once(EAST, Views.enabling(LIKES)).text())
-              .contains("503", s.cluster.name(old));
           assertThat(s.app.once(WEST, Views.enabling("hearts")).text())
               .contains("404", "likes, graph");
           assertRefused(s, "which is off");
         });
-  }
-
-  /** It is expected to fail, and is skipped while it does. */
-  @Test
-  void noViewServesWhileTheOtherSideHasANodeOfAnEarlierRelease() {
-    SimWorld world = new SimWorld(7);
-    Cluster cluster = new Cluster(world, Shape.plain(HEAP), new Diary(world));
-    App app = new App(cluster);
-    app.save(EAST, List.of(app.photo(AUTHOR, 1)));
-    world.withdraw(cluster.nodes(WEST, Role.LOG)[0], ViewApi.LOG_KNOWS);
-
-    app.once(EAST, Views.enabling(LIKES));
-    world.runFor(Duration.ofSeconds(10));
-
-    int status = app.once(EAST, App.read(WITH_LIKES)).status();
-    assertThat(status).isIn(200, 501);
-    assumeTrue(status == 501, "expected to fail: only one side's nodes are asked");
   }
 
   @Test

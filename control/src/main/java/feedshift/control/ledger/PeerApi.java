@@ -34,17 +34,13 @@ public final class PeerApi {
   public static final Method<Method.None, Introduction> INTRODUCE =
       Method.of(59, "introduce", Method.None.class, Introduction.class);
 
-  /** Any replica answers it, unless its release is before 0.6.0. */
-  public static final Method<Method.None, Method.None> KEEPS_ERAS =
-      Method.of(171, "keeps_eras", Method.None.class, Method.None.class);
-
   /**
    * One replica's view of its data center.
    *
    * @param isConfirmed whether it has been paired with the caller's side since it started
    * @param positions those of its newest cut
    * @param epochs those of its newest cut
-   * @param readsEras whether all its gateways do
+   * @param readsEras always true, for release 0.9.3
    * @param callersEras the caller's side's, as it has them on record
    * @param rowStore that of its newest cut
    * @param earlierRowStore the one that served before that, if it is not row store 0

@@ -159,7 +159,7 @@ public final class ViewKeeper {
       return new Wait(
           "waiting for "
               + fleet.names(number, silent)
-              + " to be sound, and to run release 0.9.0 or later",
+              + " to be sound",
           true);
     }
     return Arrays.stream(fleet.nodes(number, behind))

@@ -5,11 +5,13 @@ import feedshift.runtime.Method;
 import java.util.List;
 
 /**
- * The calls by which gateways have deleted texts erased. Releases before 0.8.0 refuse them all. See
+ * The calls by which gateways have deleted texts erased. See
  * docs/erasure.md.
  *
  * <p>Files are <em>clean</em> through some positions if they hold no text of an event there whose
  * post is deleted there too.
+ *
+ * <p>The fields about short texts are always true. Release 0.9.3 erases nothing unless they are.
  */
 public final class ErasureApi {
   private ErasureApi() {}
@@ -43,12 +45,12 @@ public final class ErasureApi {
    * How far a log node is.
    *
    * @param workingNodes the log nodes that have or await a seat, as far as it knows. It is empty
-   *     from a node without replicas, and from releases up to 0.9.0
+   *     from a node without replicas
    */
   public record LogReport(
       List<ReplicaReport> replicas, int[] workingNodes, boolean readsShortTexts) {}
 
-  /** Asks a log replica for the orders that it has. Releases up to 0.9.0 refuse. */
+  /** Asks a log replica for the orders that it has. */
   public static final Method<OrdersQuery, HeldOrders> ORDERS =
       Method.of(235, "erasure_orders", OrdersQuery.class, HeldOrders.class);
 
@@ -65,7 +67,7 @@ public final class ErasureApi {
    *
    * @param finishedPurge the last purge for which it has searched all its files
    * @param obstacle why it cannot go on, or empty
-   * @param coversShortTexts whether it has taken {@link #COVER_SHORT_TEXTS}
+   * @param coversShortTexts always true
    */
   public record ReplicaReport(
       int partition,
@@ -74,14 +76,6 @@ public final class ErasureApi {
       Place clean,
       String obstacle,
       boolean coversShortTexts) {}
-
-  /**
-   * Tells a log node that all nodes of both data centers have reported {@code readsShortTexts},
-   * which releases up to 0.9.0 do not. Only then do its replicas erase, and make room for that in
-   * new events.
-   */
-  public static final Method<Method.None, Method.None> COVER_SHORT_TEXTS =
-      Method.of(236, "cover_short_texts", Method.None.class, Method.None.class);
 
   /**
    * How far a list or row node is.

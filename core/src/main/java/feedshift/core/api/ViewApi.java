@@ -106,14 +106,6 @@ public final class ViewApi {
    */
   public record Status(View view, Phase phase, double progress, String detail, boolean blocked) {}
 
-  /** Log nodes answer it. Those of 0.8.0 and earlier know no views, and refuse it. */
-  public static final Method<View, Method.None> LOG_KNOWS =
-      Method.of(900, "log_knows_view", View.class, Method.None.class);
-
-  /** The same for control nodes. */
-  public static final Method<View, Method.None> CONTROL_KNOWS =
-      Method.of(903, "control_knows_view", View.class, Method.None.class);
-
   /** All that a read needs of one view from one node. */
   public static final Method<ReadQuery, Found> READ =
       Method.of(901, "read_view", ReadQuery.class, Found.class).asStoreRead();

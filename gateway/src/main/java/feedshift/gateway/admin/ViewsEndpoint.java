@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class ViewsEndpoint {
   public static final String PATH = "/v1/admin/views";
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
   private final GatewayNode node;
   private final Loop loop;
 
@@ -55,52 +53,7 @@ public final class ViewsEndpoint {
     var command =
         ControlApi.Command.enable(
             view, sender + " via " + node.layout().nameOf(node.host().node()));
-    onceAllKnow(
-        view,
-        exchange,
-        () -> node.status().command(command, loop, refusal -> answer(exchange, 202, refusal)));
-  }
-
-  /**
-   * A control node of an earlier release could not read the record, and a log node could not stand
-   * in for its peers. The build itself waits for any such store node.
-   */
-  private void onceAllKnow(View view, Exchange exchange, Runnable then) {
-    Layout layout = node.layout();
-    int[] nodes =
-        Stream.of(Role.CONTROL, Role.LOG)
-            .flatMapToInt(role -> IntStream.of(layout.nodes(node.dc(), role)))
-            .filter(other ->
-                layout.hasLogWork(other) || layout.node(other).roles().contains(Role.CONTROL))
-            .distinct()
-            .toArray();
-    SortedSet<String> silent = new TreeSet<>();
-    Runnable answered =
-        new Countdown(
-            nodes.length,
-            () -> {
-              if (silent.isEmpty()) {
-                then.run();
-              } else {
-                exchange.fail(
-                    new Problem(
-                        503,
-                        "every log and control node must be up, and run release 0.9.0 or later, unlike "
-                            + String.join(", ", silent)));
-              }
-            });
-    for (int other : nodes) {
-      loop.call(
-          other,
-          layout.node(other).roles().contains(Role.LOG) ? ViewApi.LOG_KNOWS : ViewApi.CONTROL_KNOWS,
-          view,
-          TIMEOUT,
-          _ -> answered.run(),
-          _ -> {
-            silent.add(layout.nameOf(other));
-            answered.run();
-          });
-    }
+    node.status().command(command, loop, refusal -> answer(exchange, 202, refusal));
   }
 
   private void answer(Exchange exchange, int code, @Nullable Refused refusal) {

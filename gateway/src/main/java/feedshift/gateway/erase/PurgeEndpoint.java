@@ -68,7 +68,7 @@ public final class PurgeEndpoint {
       exchange.fail(
           new Problem(
               503,
-              "most replicas of a log partition do not answer, or run a release before 0.8.0"));
+              "most replicas of a log partition do not answer"));
       return;
     }
     List<Survey.Wait> waits = orders.purge() == 0 ? List.of() : survey.waits(orders);
@@ -78,7 +78,7 @@ public final class PurgeEndpoint {
     json.name("number").number(orders.purge());
     json.name("events").number(Arrays.stream(orders.wanted()).sum());
     String obstacle =
-        Purger.isAwaited(orders) || !survey.anyCoversShortTexts() ? purger.obstacle() : "";
+        Purger.isAwaited(orders) ? purger.obstacle() : "";
     json.name("detail").string(doubt == null ? obstacle : doubt);
     json.name("waiting").beginArray();
     for (Survey.Wait wait : waits) {

@@ -47,27 +47,22 @@ public final class Purger {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int ORDER_ATTEMPTS = 8;
 
-  /** So many gateways call every node as soon as they start. */
-  private static final int EARLY_GATEWAYS = 2;
-
   /** Positions that both data centers showed while a cut was visible here. */
   private record Shown(long cut, long nanoTime, long[] positions) {}
 
   private final GatewayNode node;
   private final Layout layout;
   private final Loop loop;
-  private final ShortTexts shortTexts;
 
   /** The next horizon, which an earlier round has taken. */
   private @Nullable Shown candidate;
 
-  /** Why the last round did not raise the horizon or cover short texts, or empty. */
+  /** Why the last round did not raise the horizon, or empty. */
   private String obstacle = "";
 
   /** The same for the round under way. A wait would seem to end if a part of a round showed it. */
   private String foundObstacle = "";
 
-  private boolean knowsAllUpgraded;
   private boolean isInRound;
   private boolean isWidening;
   private Loop.Timer nextRound = () -> {};
@@ -78,7 +73,6 @@ public final class Purger {
     this.node = node;
     this.loop = loop;
     layout = node.layout();
-    shortTexts = new ShortTexts(node, loop);
   }
 
   /** Starts the routine rounds, and answers other gateways. Call it for one purger of a node. */
@@ -93,9 +87,6 @@ public final class Purger {
                         RetiredStores.knownTo(node),
                         /* readsShortTexts= */ true)));
     int rank = Arrays.binarySearch(layout.nodes(node.dc(), Role.GATEWAY), node.host().node());
-    if (rank < EARLY_GATEWAYS) {
-      loop.execute(shortTexts::coverSoon);
-    }
     loop.execute(() ->
         loop.schedule(
             STAGGER.multipliedBy(Math.max(0, rank)), () -> loop.every(ROUTINE, this::round)));
@@ -221,46 +212,6 @@ public final class Purger {
     round();
   }
 
-  /**
-   * Gives the callback null if every node can read erased events, or else why not.
-   *
-   * @param needsAll whether a node that is out of reach counts against it
-   */
-  public void checkReleases(boolean needsAll, Consumer<@Nullable String> onDone) {
-    if (knowsAllUpgraded) {
-      onDone.accept(null);
-      return;
-    }
-    Map<Integer, Refused> refusals = new TreeMap<>();
-    List<Dc> dcs = node.awaitedDcs();
-    Runnable settled =
-        new Countdown(
-            dcs.size(),
-            () -> {
-              knowsAllUpgraded = refusals.isEmpty();
-              onDone.accept(
-                  refusals.entrySet().stream()
-                      .filter(refusal ->
-                          needsAll || refusal.getValue().reason() == Refused.Reason.NOT_READY)
-                      .map(refusal ->
-                          layout.nameOf(refusal.getKey())
-                              + " is not known to run release 0.8.0 or later")
-                      .findFirst()
-                      .orElse(null));
-            });
-    for (Dc dc : dcs) {
-      Survey.take(
-          layout,
-          loop,
-          dc,
-          ErasureApi.Orders.none(layout.streams()),
-          survey -> {
-            refusals.putAll(survey.refusals());
-            settled.run();
-          });
-    }
-  }
-
   private void round() {
     DcState state = node.dcState();
     if (isInRound || state == null || !state.isServing()) {
@@ -269,18 +220,8 @@ public final class Purger {
     isInRound = true;
     nextRound.cancel();
     survey(survey -> {
-      ErasureApi.Orders held = survey.orders(state.lineage());
-      // No horizon is set before all nodes are upgraded, and a node cannot go back.
-      knowsAllUpgraded |= Arrays.stream(held.horizon()).anyMatch(position -> position > 0);
-      shortTexts.cover(
-          survey,
-          uncovered ->
-              checkReleases(
-                  true,
-                  why -> {
-                    foundObstacle = why != null ? why : Objects.requireNonNullElse(uncovered, "");
-                    pass(why == null ? raised(held, survey) : held, state);
-                  }));
+      foundObstacle = "";
+      pass(raised(survey.orders(state.lineage()), survey), state);
     });
   }
 

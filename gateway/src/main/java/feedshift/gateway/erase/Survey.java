@@ -41,7 +41,6 @@ final class Survey {
   private final Map<Integer, ErasureApi.GatewayReport> gateways = new TreeMap<>();
   private final Map<Integer, Refused> silentLogs = new TreeMap<>();
   private final Map<Integer, Refused> silentStores = new TreeMap<>();
-  private final Map<Integer, Refused> silentGateways = new TreeMap<>();
 
   private Survey(Layout layout, Dc dc) {
     this.dc = dc;
@@ -69,7 +68,7 @@ final class Survey {
         ErasureApi.GATEWAY,
         Method.NONE,
         survey.gateways,
-        survey.silentGateways,
+        /* refusals= */ new TreeMap<>(),
         settled);
     settled.run();
   }
@@ -146,49 +145,12 @@ final class Survey {
         .orElse(null);
   }
 
-  boolean anyCoversShortTexts() {
-    return replicas().anyMatch(ErasureApi.ReplicaReport::coversShortTexts);
-  }
-
-  /** A replica that is away learns it from its peers. */
-  boolean allCoverShortTexts() {
-    return hasSaved(ErasureApi.Orders.none(layout.streams()))
-        && replicas().allMatch(ErasureApi.ReplicaReport::coversShortTexts);
-  }
-
-  /** Why short texts may not be erased yet, or null. */
-  @Nullable String whoMayNotReadShortTexts() {
-    return Stream.of(
-            keysWithout(logs, ErasureApi.LogReport::readsShortTexts),
-            keysWithout(stores, ErasureApi.StoreReport::readsShortTexts),
-            keysWithout(gateways, ErasureApi.GatewayReport::readsShortTexts),
-            refusals().keySet().stream())
-        .flatMap(nodes -> nodes)
-        .map(node -> layout.nameOf(node) + " is not known to run release 0.9.1 or later")
-        .findFirst()
-        .orElse(null);
-  }
-
-  private static <R> Stream<Integer> keysWithout(Map<Integer, R> reports, Predicate<R> ability) {
-    return reports.entrySet().stream()
-        .filter(it -> !ability.test(it.getValue()))
-        .map(Map.Entry::getKey);
-  }
-
-  /** The nodes that gave no answer, with their reasons. */
-  Map<Integer, Refused> refusals() {
-    Map<Integer, Refused> all = silentHolders();
-    all.putAll(silentGateways);
-    return all;
-  }
-
   /** The nodes whose files may still hold a text that the purge is to erase. */
   List<Wait> waits(ErasureApi.Orders orders) {
     List<Wait> waits = unsearched();
     logs.forEach((node, report) -> {
       for (ErasureApi.ReplicaReport replica : report.replicas()) {
         if (replica.finishedPurge() < orders.purge()
-            || !replica.coversShortTexts()
             || !replica.clean().holds(Place.of(orders.wanted(), replica.partition()))) {
           String obstacle = obstacleTo(replica, orders);
           boolean isStuck = !obstacle.isEmpty();
@@ -227,7 +189,7 @@ final class Survey {
         Stream.concat(
                 replicas()
                     .filter(replica -> replica.partition() == partition)
-                    .map(replica -> replica.coversShortTexts() ? replica.clean() : new Place(0, 0)),
+                    .map(ErasureApi.ReplicaReport::clean),
                 stores.values().stream().map(store -> Place.of(store.clean(), partition)))
             .toList();
     return !unsearched().isEmpty()

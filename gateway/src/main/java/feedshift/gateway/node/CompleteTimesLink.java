@@ -71,10 +71,6 @@ final class CompleteTimesLink {
   }
 
   private void compareWith(int replica) {
-    compareWith(replica, false);
-  }
-
-  private void compareWith(int replica, boolean hasJustGivenCut) {
     Word last = words.get(replica);
     CompleteTimes times = owner.completeTimes();
     CatchUpTimes catchUp = owner.catchUpTimes();
@@ -103,24 +99,7 @@ final class CompleteTimesLink {
           heard();
           loop.schedule(PERIOD, () -> compareWith(replica));
         },
-        refusal -> {
-          if (last != null || refusal.reason() != Refused.Reason.NOT_READY) {
-            retry(replica);
-          } else if (hasJustGivenCut) {
-            // It is not merely starting, so it runs release 0.2.0, which lacks this call.
-            words.put(replica, new Word(0, millis(), null, null));
-            heard();
-            retry(replica);
-          } else {
-            loop.call(
-                replica,
-                ControlApi.VISIBLE,
-                new ControlApi.VisibleQuery(Long.MAX_VALUE, null),
-                PERIOD,
-                _ -> compareWith(replica, true),
-                _ -> retry(replica));
-          }
-        });
+        _ -> retry(replica));
   }
 
   private void retry(int replica) {

@@ -42,12 +42,6 @@ public final class ErasureService {
         ErasureApi.LOG,
         (_, orders) -> CompletableFuture.supplyAsync(() -> obey(orders), host.diskReaders()));
     host.serve(
-        ErasureApi.COVER_SHORT_TEXTS,
-        (_, none) ->
-            CompletableFuture.runAsync(
-                    () -> erasers.get().forEach(Eraser::coverShortTexts), host.diskReaders())
-                .thenApply(_ -> none));
-    host.serve(
         ErasureApi.ORDERS,
         (_, query) ->
             CompletableFuture.completedFuture(
@@ -103,7 +97,7 @@ public final class ErasureService {
         0,
         Places.START,
         "its seat has moved, and texts may be left in " + left.name() + ": delete that if it stays",
-        /* coversShortTexts= */ false);
+        /* coversShortTexts= */ true);
   }
 
   /** The replicas share one thread, so the node rewrites one local file at a time. */

@@ -84,13 +84,12 @@ final class OrdersRecovery {
   }
 
   /** The highest orders of some replicas, and how many of them gave no answer. */
-  private record Heard(PartitionOrders orders, boolean coverShortTexts, int silent) {
-    static final Heard NOTHING = new Heard(SavedOrders.NONE, false, 0);
+  private record Heard(PartitionOrders orders, int silent) {
+    static final Heard NOTHING = new Heard(SavedOrders.NONE, 0);
 
     Heard plus(Heard other) {
       return new Heard(
           SavedOrders.max(orders, other.orders),
-          coverShortTexts || other.coverShortTexts,
           silent + other.silent);
     }
   }
@@ -105,8 +104,8 @@ final class OrdersRecovery {
             ErasureApi.ORDERS,
             new ErasureApi.OrdersQuery(partition.number(), lineage),
             TIMEOUT,
-            held -> one.complete(new Heard(held.orders(), held.coverShortTexts(), 0)),
-            _ -> one.complete(new Heard(SavedOrders.NONE, false, 1)));
+            held -> one.complete(new Heard(held.orders(), 0)),
+            _ -> one.complete(new Heard(SavedOrders.NONE, 1)));
         all = all.thenCombine(one, Heard::plus);
       }
     }
@@ -126,9 +125,6 @@ final class OrdersRecovery {
 
   /** Returns whether nothing is left to learn. It waits for the disk. */
   private boolean adopt(Heard peers, Heard abroad) {
-    if (peers.coverShortTexts() || abroad.coverShortTexts()) {
-      saved.addShortTextsDurably();
-    }
     boolean isCarrying = setAside.areInUse();
     if (DcState.isOfRefill(provenance.lineage()) && (isCarrying || saved.get().purge() == 0)) {
       followsRefill = true;

@@ -22,16 +22,12 @@ public final class SavedOrders {
   /** The orders, and when the first came, in Unix milliseconds. */
   public record Saved(PartitionOrders orders, long since) {}
 
-  private static final String SHORT_TEXTS = "erases-short-texts";
-
   private final SmallFile<Saved> file;
-  private volatile boolean coverShortTexts;
   private volatile Saved saved = new Saved(NONE, 0);
 
   /** Reads those in a replica's folder. */
   SavedOrders(Disk folder) {
     file = new SmallFile<>(folder.folder("raft"), "erasure-orders", 1, Codec.of(Saved.class));
-    coverShortTexts = file.disk().list().contains(SHORT_TEXTS);
     try {
       saved = Objects.requireNonNullElse(file.read(), saved);
     } catch (DamagedData e) {
@@ -41,30 +37,6 @@ public final class SavedOrders {
 
   PartitionOrders get() {
     return saved.orders();
-  }
-
-  /** See {@link ErasureApi#COVER_SHORT_TEXTS}. */
-  boolean coverShortTexts() {
-    return coverShortTexts;
-  }
-
-  /** It waits for the disk. */
-  synchronized void addShortTextsDurably() {
-    if (!coverShortTexts) {
-      write(() -> {
-        file.disk().open(SHORT_TEXTS).close();
-        file.disk().sync();
-      });
-      coverShortTexts = true;
-    }
-  }
-
-  private static void write(Runnable change) {
-    try {
-      change.run();
-    } catch (UncheckedIOException e) {
-      throw new Refused(Refused.Reason.DISK_FULL, String.valueOf(e.getMessage()));
-    }
   }
 
   long since() {
@@ -78,7 +50,11 @@ public final class SavedOrders {
       return;
     }
     Saved taken = new Saved(next, since() == 0 ? wallMillis : since());
-    write(() -> file.replaceDurably(taken));
+    try {
+      file.replaceDurably(taken);
+    } catch (UncheckedIOException e) {
+      throw new Refused(Refused.Reason.DISK_FULL, String.valueOf(e.getMessage()));
+    }
     saved = taken;
   }
 

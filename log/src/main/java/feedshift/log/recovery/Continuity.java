@@ -14,7 +14,7 @@ import java.time.Duration;
  * then has control begin an era, so that sessions can tell. Use it on the replica's loop.
  */
 public final class Continuity {
-  /** Asks another replica for its {@link #isKnown}. Releases before 0.6.1 refuse it. */
+  /** Asks another replica for its {@link #isKnown}. */
   public static final Method<Query, Verdict> ASK =
       Method.of(187, "continuity", Query.class, Verdict.class);
 
@@ -31,7 +31,6 @@ public final class Continuity {
 
   private long askAt;
   private boolean hasWitness;
-  private boolean hasOlderPeer;
   private volatile boolean isKnown;
 
   public Continuity(Partition partition, Loop loop) {
@@ -46,9 +45,9 @@ public final class Continuity {
     return isKnown;
   }
 
-  /** Whether no era is still to begin for this start. A group with an older release begins none. */
+  /** Whether no era is still to begin for this start. */
   boolean isSettled() {
-    return isKnown || hasWitness || hasOlderPeer;
+    return isKnown || hasWitness;
   }
 
   /** What a new leader reports: a number for this start, or 0 if no era is due. */
@@ -81,23 +80,9 @@ public final class Continuity {
             new Query(partition.number()),
             ASKING_GAP.multipliedBy(5),
             verdict -> hasWitness |= verdict.isTrue(),
-            refusal -> {
-              if (refusal.reason() == Refused.Reason.NOT_READY) {
-                askForRelease(node);
-              }
-            });
+            _ -> {});
       }
     }
   }
 
-  /** An older release refuses just as a node does that is still starting. */
-  private void askForRelease(int node) {
-    loop.call(
-        node,
-        NodeApi.INFO,
-        Method.NONE,
-        ASKING_GAP.multipliedBy(5),
-        info -> hasOlderPeer |= info.isUpTo060(),
-        _ -> {});
-  }
 }

@@ -28,10 +28,6 @@ import org.slf4j.LoggerFactory;
  * would then show it, and later ones would not. Safe on any thread.
  */
 public final class LostDeletes {
-  /** Releases up to 0.9.1 refuse it. They would count an {@link ImpliedDelete}. */
-  public static final Method<Method.None, Method.None> KNOWS =
-      Method.of(238, "knows_implied_deletes", Method.None.class, Method.None.class);
-
   private static final Logger LOG = LoggerFactory.getLogger(LostDeletes.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MOST_AT_ONCE = 1000;
@@ -43,9 +39,6 @@ public final class LostDeletes {
   private final DirectoryKeeper directory;
   private final BooleanSupplier isServing;
   private final AtomicBoolean isSaving = new AtomicBoolean();
-
-  /** In an upgrade, ranges go out as they are, or a restarted store would never be ready. */
-  private volatile long isUpgradingUntil;
 
   public LostDeletes(
       Partition partition,
@@ -60,7 +53,6 @@ public final class LostDeletes {
     this.recent = recent;
     this.directory = directory;
     this.isServing = isServing;
-    isUpgradingUntil = partition.host().nanoTime();
   }
 
   /**
@@ -69,8 +61,7 @@ public final class LostDeletes {
    */
   void requireSaved(List<Event> implied) {
     if (implied.isEmpty()
-        || !isServing.getAsBoolean()
-        || partition.host().nanoTime() - isUpgradingUntil < 0) {
+        || !isServing.getAsBoolean()) {
       return;
     }
     boolean isCurrent = log.get().isCurrent();
@@ -87,35 +78,9 @@ public final class LostDeletes {
       return;
     }
     if (isCurrent && isSaving.compareAndSet(false, true)) {
-      loop.execute(() -> saveUnlessUpgrading(lost));
+      loop.execute(() -> save(lost));
     }
     throw new Refused(Refused.Reason.NOT_READY, "the log lacks the delete of an erased post");
-  }
-
-  private void saveUnlessUpgrading(List<Event> deletes) {
-    CompletableFuture<Boolean> hasOldNode = CompletableFuture.completedFuture(false);
-    for (Dc dc : Dc.values()) {
-      for (int node : partition.layout().nodes(dc, Role.LOG)) {
-        CompletableFuture<Boolean> isOld = new CompletableFuture<>();
-        loop.call(
-            node,
-            KNOWS,
-            Method.NONE,
-            Duration.ofSeconds(1),
-            _ -> isOld.complete(false),
-            refusal -> isOld.complete(refusal.reason() == Refused.Reason.NOT_READY));
-        hasOldNode = hasOldNode.thenCombine(isOld, Boolean::logicalOr);
-      }
-    }
-    var _ =
-        hasOldNode.thenAccept(isUpgrading -> {
-          if (isUpgrading) {
-            isUpgradingUntil = partition.host().nanoTime() + TIMEOUT.toNanos();
-            isSaving.set(false);
-          } else {
-            save(deletes);
-          }
-        });
   }
 
   /** A failure is passed over, since the reader asks again. */

@@ -200,9 +200,8 @@ class ErasureScenariosTest {
             s.app.answer(EAST, Purges.START);
             s.runMillis(5000);
             assertThat(admin(s, "purge").text()).contains("running", "does not answer");
-            // The node may be of a release that cannot read erased events, so nothing is erased
-            // yet.
-            assertThat(admin(s, "export").text()).doesNotContain("erased");
+
+            assertThat(admin(s, "export").text()).contains("erased");
             s.cluster.start(node);
             Purges.await(s.cluster, s.app, EAST);
             assertOnlyKept(s, EAST);

@@ -1,11 +1,9 @@
 package feedshift.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.consensus.group.Retention;
 import feedshift.consensus.group.Seat;
-import feedshift.consensus.replica.RaftApi;
 import feedshift.consensus.replica.ReplicatedLog;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Host;
@@ -14,7 +12,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

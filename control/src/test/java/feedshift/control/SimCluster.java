@@ -17,7 +17,6 @@ import feedshift.core.api.LogApi;
 import feedshift.core.api.StoreApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
-import feedshift.core.config.NodeApi;
 import feedshift.core.config.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.LeaderFinder;

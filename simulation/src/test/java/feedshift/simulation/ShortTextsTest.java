@@ -1,20 +1,13 @@
 package feedshift.simulation;
 
-import java.nio.file.Path;
-import java.io.IOException;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import feedshift.consensus.replica.RaftApi;
-import feedshift.core.api.ErasureApi;
-import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Role;
-import feedshift.log.partition.MirrorApi;
-import feedshift.runtime.Method;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A text of a few bytes beside long ids needs padding, so that its hash fits in its place. */
@@ -63,5 +56,4 @@ class ShortTextsTest {
     }
     run.cluster().start(late);
   }
-
 }

@@ -9,7 +9,6 @@ import static feedshift.simulation.Scenario.CROWD;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static feedshift.simulation.Scenario.READER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.ShipApi;
 import feedshift.core.api.ViewApi;

@@ -156,11 +156,7 @@ public final class ViewKeeper {
     long silent =
         behind & (fleet.stuck(number) | fleet.on(number, node -> !builds.containsKey(node)));
     if (silent != 0) {
-      return new Wait(
-          "waiting for "
-              + fleet.names(number, silent)
-              + " to be sound",
-          true);
+      return new Wait("waiting for " + fleet.names(number, silent) + " to be sound", true);
     }
     return Arrays.stream(fleet.nodes(number, behind))
         .boxed()

@@ -5,8 +5,7 @@ import feedshift.runtime.Method;
 import java.util.List;
 
 /**
- * The calls by which gateways have deleted texts erased. See
- * docs/erasure.md.
+ * The calls by which gateways have deleted texts erased. See docs/erasure.md.
  *
  * <p>Files are <em>clean</em> through some positions if they hold no text of an event there whose
  * post is deleted there too.

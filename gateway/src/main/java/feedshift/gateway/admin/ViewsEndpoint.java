@@ -2,24 +2,16 @@ package feedshift.gateway.admin;
 
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ViewApi;
-import feedshift.core.config.Layout;
-import feedshift.core.config.Role;
 import feedshift.core.config.View;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Response;
 import feedshift.gateway.node.Exchange;
 import feedshift.gateway.node.GatewayNode;
-import feedshift.gateway.routing.Countdown;
 import feedshift.gateway.status.StatusBoard;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
-import java.time.Duration;
 import java.util.Arrays;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/admin/views}: this data center's optional views, and the command that enables one. */

@@ -65,10 +65,7 @@ public final class PurgeEndpoint {
   private void answer(Exchange exchange, int status, Survey survey, @Nullable String doubt) {
     ErasureApi.Orders orders = survey.orders(node.lineage());
     if (!survey.hasSaved(ErasureApi.Orders.none(layout.streams()))) {
-      exchange.fail(
-          new Problem(
-              503,
-              "most replicas of a log partition do not answer"));
+      exchange.fail(new Problem(503, "most replicas of a log partition do not answer"));
       return;
     }
     List<Survey.Wait> waits = orders.purge() == 0 ? List.of() : survey.waits(orders);
@@ -77,8 +74,7 @@ public final class PurgeEndpoint {
     json.name("state").string(orders.purge() == 0 ? "none" : state);
     json.name("number").number(orders.purge());
     json.name("events").number(Arrays.stream(orders.wanted()).sum());
-    String obstacle =
-        Purger.isAwaited(orders) ? purger.obstacle() : "";
+    String obstacle = Purger.isAwaited(orders) ? purger.obstacle() : "";
     json.name("detail").string(doubt == null ? obstacle : doubt);
     json.name("waiting").beginArray();
     for (Survey.Wait wait : waits) {

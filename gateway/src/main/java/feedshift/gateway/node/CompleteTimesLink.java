@@ -2,13 +2,11 @@ package feedshift.gateway.node;
 
 import feedshift.core.api.CatchUpTimes;
 import feedshift.core.api.CompleteTimes;
-import feedshift.core.api.ControlApi;
 import feedshift.core.api.DcApi;
 import feedshift.core.api.DcApi.CompleteAt;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.runtime.Loop;
-import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -88,9 +88,7 @@ final class OrdersRecovery {
     static final Heard NOTHING = new Heard(SavedOrders.NONE, 0);
 
     Heard plus(Heard other) {
-      return new Heard(
-          SavedOrders.max(orders, other.orders),
-          silent + other.silent);
+      return new Heard(SavedOrders.max(orders, other.orders), silent + other.silent);
     }
   }
 

@@ -1,6 +1,5 @@
 package feedshift.log.erase;
 
-import feedshift.core.api.ErasureApi;
 import feedshift.core.api.ErasureApi.PartitionOrders;
 import feedshift.log.partition.Places;
 import feedshift.runtime.Codec;

@@ -1,11 +1,9 @@
 package feedshift.log.recovery;
 
 import feedshift.core.api.DcApi.Verdict;
-import feedshift.core.config.NodeApi;
 import feedshift.log.partition.Partition;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
-import feedshift.runtime.Refused;
 import java.time.Duration;
 
 /**
@@ -84,5 +82,4 @@ public final class Continuity {
       }
     }
   }
-
 }

@@ -3,19 +3,15 @@ package feedshift.log.serve;
 import feedshift.consensus.replica.ReplicatedLog;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
-import feedshift.core.config.Dc;
-import feedshift.core.config.Role;
 import feedshift.core.event.Event;
 import feedshift.core.event.ImpliedDelete;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.RecentEntries;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Loop;
-import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -60,8 +56,7 @@ public final class LostDeletes {
    * delete of each of those posts. In a refill, the real ones are still on their way.
    */
   void requireSaved(List<Event> implied) {
-    if (implied.isEmpty()
-        || !isServing.getAsBoolean()) {
+    if (implied.isEmpty() || !isServing.getAsBoolean()) {
       return;
     }
     boolean isCurrent = log.get().isCurrent();

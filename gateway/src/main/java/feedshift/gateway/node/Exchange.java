@@ -1,6 +1,5 @@
 package feedshift.gateway.node;
 
-import java.util.function.UnaryOperator;
 import feedshift.gateway.http.GatewayMetrics;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Problem;
@@ -8,6 +7,7 @@ import feedshift.gateway.http.Request;
 import feedshift.gateway.http.Response;
 import feedshift.runtime.Loop;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

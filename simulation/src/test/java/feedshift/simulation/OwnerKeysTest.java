@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A cluster keeps its archives' keys while any log node runs, and gets new ones only by a claim. */
+/**
+ * A cluster keeps its archives' keys while any log node runs, and gets new ones only by a claim.
+ */
 class OwnerKeysTest {
   private ErasureRun run = ErasureRun.start(ErasureRun::withArchive);
 
@@ -71,7 +73,12 @@ class OwnerKeysTest {
       run.cluster()
           .clients
           .call(
-              node, ArchiveApi.CLAIM, Method.NONE, Duration.ofSeconds(5), _ -> {}, _ -> refusals[0]++);
+              node,
+              ArchiveApi.CLAIM,
+              Method.NONE,
+              Duration.ofSeconds(5),
+              _ -> {},
+              _ -> refusals[0]++);
     }
     run.seconds(5);
     // Each command that was refused sends its claim again.
@@ -112,7 +119,16 @@ class OwnerKeysTest {
     run.postIntoTheArchive();
     String node = run.cluster().name(logs(EAST)[0]);
     String earlier = ownersObject().replace("owners/east", "claims-of-east/" + node);
-    byte[] claim = new ByteWriter().putInt(0).putInt(1).putLong(7).putLong(8).putLong(9).putLong(10).putLong(11).toArray();
+    byte[] claim =
+        new ByteWriter()
+            .putInt(0)
+            .putInt(1)
+            .putLong(7)
+            .putLong(8)
+            .putLong(9)
+            .putLong(10)
+            .putLong(11)
+            .toArray();
     Bytes.setInt(claim, 0, Bytes.checksum(claim, Integer.BYTES, claim.length - Integer.BYTES));
     run.cluster().archive.moveTo("first", Map.of(earlier, claim));
     run.cluster().archive.delete(ownersObject());
@@ -156,7 +172,11 @@ class OwnerKeysTest {
   private void claimThrough(int node) {
     run.world()
         .call(
-            run.cluster().clientsMachine, node, ArchiveApi.CLAIM, Method.NONE, Duration.ofSeconds(5));
+            run.cluster().clientsMachine,
+            node,
+            ArchiveApi.CLAIM,
+            Method.NONE,
+            Duration.ofSeconds(5));
   }
 
   private String ownersObject() {

@@ -84,7 +84,10 @@ public final class ArchiveCommand {
     return switch (refusal.reason()) {
       case TIMEOUT -> node + " or its archive does not answer";
       case NOT_READY -> node + " has yet to start with this release and the archive's setting";
-      default -> node + " cannot claim the archive: " + Gateways.printable(String.valueOf(refusal.getMessage()));
+      default ->
+          node
+              + " cannot claim the archive: "
+              + Gateways.printable(String.valueOf(refusal.getMessage()));
     };
   }
 }

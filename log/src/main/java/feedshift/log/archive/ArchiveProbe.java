@@ -42,13 +42,13 @@ public final class ArchiveProbe {
     ArchiveProbe probe = archive == null ? null : new ArchiveProbe(host, archive);
     GaugeWithCallback.builder()
         .name("feedshift_archive_down")
-        .help(
-            "1 if this node has an archive, and cannot write to it or read that back")
+        .help("1 if this node has an archive, and cannot write to it or read that back")
         .callback(out -> out.call(probe != null && probe.isDown() ? 1 : 0))
         .register(host.metrics());
     GaugeWithCallback.builder()
         .name("feedshift_archive_unclaimed")
-        .help("1 if this node erases nothing in its archive, since its cluster has not claimed that")
+        .help(
+            "1 if this node erases nothing in its archive, since its cluster has not claimed that")
         .callback(out ->
             out.call(archive != null && archive.ownership() == Archive.Ownership.FOREIGN ? 1 : 0))
         .register(host.metrics());

@@ -38,6 +38,7 @@ public final class NodeChanges {
       throw Failure.usage(
           "only row nodes and gateways, and log nodes, can be added, unlike " + machine.name());
     }
+    ZoneChanges.requireZoneAsOthers(config, machine);
     return append(config, nodeOn(config, machine, roles, holds(config, machine, roles)));
   }
 
@@ -52,7 +53,7 @@ public final class NodeChanges {
     }
     List<String> forWrites = new ArrayList<>(config.writeGateways());
     forWrites.addAll(JoinPlanner.writeGateways(machines));
-    return joined.withWriteGateways(forWrites);
+    return LogPlanner.found(joined.withWriteGateways(forWrites), Dc.WEST);
   }
 
   private static Node nodeOn(
@@ -66,6 +67,7 @@ public final class NodeChanges {
     Node unplaced =
         Node.unplaced(machine.name(), machine.dc(), roles, machine.cores(), heapMb)
             .holding(holds)
+            .inZone(machine.zone())
             .withDataDir(Path.of(model.dataDir()).resolveSibling(machine.name()).toString());
     return placed(config, machine.bound(unplaced), machine.host());
   }
@@ -103,6 +105,18 @@ public final class NodeChanges {
     nodes.set(
         number, placed(config, old, Hosts.parse(host)).withIncarnation(old.incarnation() + 1));
     return config.withNodes(nodes);
+  }
+
+  /** For a node that is being replaced. Log seats that then share a zone are planned anew. */
+  public static ClusterConfig moveToZone(ClusterConfig config, String name, String zone) {
+    int number = Target.nodeNumber(config, name);
+    List<Node> nodes = new ArrayList<>(config.nodes());
+    Node old = nodes.set(number, nodes.get(number).inZone(zone));
+    if (old.zone() == null) {
+      throw ZoneChanges.unnamed(old.dc());
+    }
+    ClusterConfig moved = config.withNodes(nodes);
+    return old.roles().contains(Role.LOG) ? LogPlanner.mend(moved, old.dc()) : moved;
   }
 
   /**

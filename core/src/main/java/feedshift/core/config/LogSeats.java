@@ -52,18 +52,31 @@ public final class LogSeats {
 
   private final Group[][] groups;
 
+  /** Each node's failure domain. */
+  private volatile List<String> zones = List.of();
+
   LogSeats(ClusterConfig config) {
     groups = new Group[Dc.values().length][config.partitions()];
   }
 
-  private void found(ClusterConfig config, Dc dc) {
+  private void found(ClusterConfig config, Dc dc, List<String> names) {
     int[] founders = Arrays.copyOf(logNodes(config, dc), founderCount(config, dc));
+    List<List<String>> named = LogPlan.firstSeatsOf(config, dc);
     Arrays.setAll(
         groups[dc.ordinal()],
-        partition -> new Group(firstPlacement(founders, partition, config.partitions())));
+        partition ->
+            new Group(
+                named == null
+                    ? ring(founders, partition, config.partitions())
+                    : numbers(names, named.get(partition))));
   }
 
-  private static int[] firstPlacement(int[] nodes, int partition, int partitions) {
+  private static int[] numbers(List<String> names, List<String> some) {
+    return some.stream().mapToInt(names::indexOf).toArray();
+  }
+
+  /** The first seats where the file names none: three neighbours among the founders. */
+  private static int[] ring(int[] nodes, int partition, int partitions) {
     if (nodes.length == 0) {
       return nodes;
     }
@@ -88,11 +101,12 @@ public final class LogSeats {
   /** Without a plan, every seat should stay where it is. */
   void plan(ClusterConfig config) {
     List<String> names = config.nodes().stream().map(ClusterConfig.Node::name).toList();
+    zones = config.nodes().stream().map(ClusterConfig.Node::failureDomain).toList();
     for (Dc dc : Dc.values()) {
       // A second data center may join later.
       if (Arrays.stream(groups[dc.ordinal()])
           .allMatch(group -> group == null || group.founders.length == 0)) {
-        found(config, dc);
+        found(config, dc, names);
       }
       LogPlan plan = config.logPlanOf(dc);
       for (int partition = 0; partition < config.partitions(); partition++) {
@@ -100,7 +114,7 @@ public final class LogSeats {
         group.planned =
             plan == null
                 ? group.holders
-                : plan.partitions().get(partition).stream().mapToInt(names::indexOf).toArray();
+                : numbers(names, plan.partitions().get(partition));
       }
     }
   }
@@ -144,21 +158,38 @@ public final class LogSeats {
     return group(dc, partition).moves[seat] > 0;
   }
 
-  /** The move that is due in a partition, or null. Its seats move one at a time. */
+  /**
+   * The move that is due in a partition, or null. Its seats move one at a time, in an order that
+   * keeps them in as many zones as it can. Between two placements in three zones, there is always
+   * such a move that keeps three.
+   */
   public synchronized @Nullable Move next(Dc dc, int partition) {
     Group group = group(dc, partition);
     int[] planned = group.planned;
+    Move best = null;
     for (int seat = 0; seat < planned.length; seat++) {
       if (placeOf(group.holders[seat], planned) == NO_SEAT) {
         for (int step = 0; step < planned.length; step++) {
           int node = planned[(seat + step) % planned.length];
           if (placeOf(node, group.holders) == NO_SEAT) {
-            return new Move(dc, partition, seat, group.moves[seat] + 1, node);
+            Move move = new Move(dc, partition, seat, group.moves[seat] + 1, node);
+            best = best == null || zonesAfter(move) > zonesAfter(best) ? move : best;
           }
         }
       }
     }
-    return null;
+    return best;
+  }
+
+  /** A holder that this node's file lacks counts as a zone of its own. */
+  private long zonesAfter(Move move) {
+    int[] holders = holders(move.dc, move.partition).clone();
+    holders[move.seat] = move.node;
+    List<String> known = zones;
+    return IntStream.of(holders)
+        .mapToObj(node -> node < known.size() ? known.get(node) : "node " + node)
+        .distinct()
+        .count();
   }
 
   private Group group(Dc dc, int partition) {

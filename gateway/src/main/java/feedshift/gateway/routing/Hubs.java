@@ -1,5 +1,7 @@
 package feedshift.gateway.routing;
 
+import java.util.List;
+import feedshift.core.config.Zones;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import java.util.Arrays;
@@ -9,7 +11,7 @@ import java.util.stream.IntStream;
  * What each of a data center's hubs does, as one node sees it. The first few read the visible cut,
  * and the next two sample the logs. The others merge appends, in groups that share the partitions,
  * so that a hub talks to few leaders and a leader to few hubs. With very few hubs, each does
- * everything.
+ * everything. The zones take turns, and each job has neighbours, so that no zone has a job alone.
  */
 public final class Hubs {
   private static final int LEAST_TO_SPECIALIZE = 8;
@@ -26,7 +28,8 @@ public final class Hubs {
   private final int rank;
 
   public Hubs(Layout layout, int node) {
-    int[] hubs = layout.nodes(layout.node(node).dc(), Role.HUB);
+    List<Integer> all = IntStream.of(layout.nodes(layout.node(node).dc(), Role.HUB)).boxed().toList();
+    int[] hubs = Zones.inTurn(all, layout::zoneOf).stream().mapToInt(hub -> hub).toArray();
     int first = Math.clamp(Math.round(SHARE_FOR_CUTS * hubs.length), 2, MOST_FOR_CUTS);
     boolean specialize = hubs.length >= LEAST_TO_SPECIALIZE;
     forCuts = specialize ? Arrays.copyOf(hubs, first) : hubs;
@@ -57,10 +60,7 @@ public final class Hubs {
   /** A group's hubs, this node's own first. */
   public int[] forAppends(int group) {
     return ownFirst(
-        IntStream.range(0, forAppends.length)
-            .filter(index -> index % groups == group)
-            .map(index -> forAppends[index])
-            .toArray());
+        Arrays.copyOfRange(forAppends, group * forAppends.length / groups, (group + 1) * forAppends.length / groups));
   }
 
   private int[] ownFirst(int[] hubs) {

@@ -1,5 +1,6 @@
 package feedshift.store.fetch;
 
+import java.util.List;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -55,12 +56,12 @@ public final class Peers {
    * those without. The sides keep apart only while a second scan of the log costs a few seconds.
    */
   int[] circle(long events) {
-    int[] pool = pool();
+    List<List<Integer>> teams = teams();
+    int side = side();
     boolean isOfOneSide = events <= MOST_EVENTS_SCANNED_TWICE * layout.nodes(dc, Role.LOG).length;
     int[] alike =
-        IntStream.range(0, pool.length)
-            .filter(rank -> !isOfOneSide || rank % teams() % 2 == side())
-            .map(rank -> pool[rank])
+        IntStream.of(pool())
+            .filter(node -> !isOfOneSide || teamOf(node, teams) % 2 == side)
             .filter(node -> layout.node(node).takes(Kind.FEEDS) == self.takes(Kind.FEEDS))
             .toArray();
     int place = Arrays.binarySearch(alike, number);
@@ -75,10 +76,10 @@ public final class Peers {
 
   /** Whether a circle has nodes of both sides, whose copies are then no separate builds anyway. */
   boolean mixesSides(int[] circle) {
-    int[] pool = pool();
+    List<List<Integer>> teams = teams();
+    int side = side();
     return circle.length > 1
-        && IntStream.of(circle)
-            .anyMatch(node -> Arrays.binarySearch(pool, node) % teams() % 2 != side());
+        && IntStream.of(circle).anyMatch(node -> teamOf(node, teams) % 2 != side);
   }
 
   /** The shards that some node of its circle could be given, in order. */
@@ -107,7 +108,7 @@ public final class Peers {
             Duration.ofMillis(layout.slackMillis() / 2).toNanos());
     double share =
         kind == Kind.CONTENT
-            ? (team() + (role == Role.LIST ? 0.25 : 0.75)) / teams()
+            ? (team() + (role == Role.LIST ? 0.25 : 0.75)) / teams().size()
             : (rank() + 0.5) / pool().length;
     return Duration.ofNanos((long) (share * spread));
   }
@@ -116,8 +117,8 @@ public final class Peers {
     return layout.storeNodes(dc, role, kind);
   }
 
-  private int teams() {
-    return layout.copies(dc, role, kind);
+  private List<List<Integer>> teams() {
+    return layout.teams(dc, role, kind);
   }
 
   private int rank() {
@@ -125,6 +126,14 @@ public final class Peers {
   }
 
   private int team() {
-    return rank() % teams();
+    return teamOf(number, teams());
+  }
+
+  /** A drained node counts as one of the first team. */
+  private static int teamOf(int node, List<List<Integer>> teams) {
+    return IntStream.range(0, teams.size())
+        .filter(team -> teams.get(team).contains(node))
+        .findFirst()
+        .orElse(0);
   }
 }

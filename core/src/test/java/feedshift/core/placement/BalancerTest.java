@@ -1,4 +1,4 @@
-package feedshift.control.placement;
+package feedshift.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,12 +17,17 @@ class BalancerTest {
   private static final int SHARDS = 48;
   private static final List<List<Integer>> ON_THREE = Collections.nCopies(SHARDS, List.of(0, 1, 2));
 
+  private static List<List<Integer>> spread(
+      List<List<Integer>> before, List<List<Integer>> others, int[] nodes, int teams) {
+    return Balancer.spread(before, others, Teams.keeping(before, nodes, teams));
+  }
+
   @Test
   void growingByWholeTeamsMovesOnlyToNewNodesAndKeepsOneRouteForEachMember() {
     List<List<Integer>> before = ON_THREE;
     for (int nodes = 6; nodes <= 24; nodes += 3) {
       List<List<Integer>> after =
-          Balancer.spread(before, List.of(), IntStream.range(0, nodes).toArray(), 3);
+          spread(before, List.of(), IntStream.range(0, nodes).toArray(), 3);
       assertThat(Set.copyOf(after)).hasSize(nodes / 3);
       for (int shard = 0; shard < SHARDS; shard++) {
         assertThat(after.get(shard))
@@ -36,10 +41,10 @@ class BalancerTest {
   void nodesWithContentGetSoManyFewerFeeds() {
     int[] nodes = IntStream.range(0, 6).toArray();
     List<List<Integer>> content = ON_THREE.subList(0, 8);
-    List<List<Integer>> feeds = Balancer.spread(ON_THREE, content, nodes, 3);
+    List<List<Integer>> feeds = spread(ON_THREE, content, nodes, 3);
     assertThat(Collections.frequency(feeds, List.of(0, 1, 2))).isEqualTo(20);
     assertThat(Collections.frequency(feeds, List.of(3, 4, 5))).isEqualTo(28);
-    assertThat(Balancer.spread(feeds, content, nodes, 3)).isEqualTo(feeds);
+    assertThat(spread(feeds, content, nodes, 3)).isEqualTo(feeds);
   }
 
   @Property(tries = 200)
@@ -48,7 +53,7 @@ class BalancerTest {
     List<List<Integer>> placement = ON_THREE;
     for (int change = 0; change < 5; change++) {
       int[] nodes = random.ints(0, 16).distinct().limit(3 + random.nextInt(10)).sorted().toArray();
-      placement = Balancer.spread(placement, List.of(), nodes, 3);
+      placement = spread(placement, List.of(), nodes, 3);
 
       assertThat(placement)
           .allSatisfy(copies -> assertThat(copies).hasSize(3).doesNotHaveDuplicates());
@@ -67,7 +72,7 @@ class BalancerTest {
                 .values();
         assertThat(Collections.max(shares) - Collections.min(shares)).isLessThanOrEqualTo(1);
       }
-      assertThat(Balancer.spread(placement, List.of(), nodes, 3)).isEqualTo(placement);
+      assertThat(spread(placement, List.of(), nodes, 3)).isEqualTo(placement);
     }
   }
 }

@@ -1,0 +1,109 @@
+package feedshift.cli.cluster;
+
+import feedshift.cli.console.Failure;
+import feedshift.cli.sizing.Machine;
+import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.ClusterConfig.Node;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Zones;
+import feedshift.core.placement.ZoneRisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Edits of a cluster file's zones, and the guard that keeps other edits from undoing them. */
+public final class ZoneChanges {
+  private ZoneChanges() {}
+
+  /** Gives nodes the zones of their lines. No seat or copy moves for that. */
+  public static ClusterConfig name(ClusterConfig config, List<Machine> lines) {
+    List<Node> nodes = new ArrayList<>(config.nodes());
+    List<Machine> zoned = lines.stream().filter(line -> line.zone() != null).toList();
+    if (zoned.isEmpty()) {
+      throw Failure.usage("no line of the hosts file has zone=NAME");
+    }
+    for (Machine line : zoned) {
+      int number = Target.nodeNumber(config, line.name());
+      if (nodes.get(number).dc() != line.dc()) {
+        throw Failure.usage(line.name() + " is in the " + nodes.get(number).dc());
+      }
+      if (zoned.stream().filter(other -> other.name().equals(line.name())).count() > 1) {
+        throw Failure.usage("the hosts file has " + line.name() + " twice");
+      }
+      nodes.set(number, nodes.get(number).inZone(line.zone()));
+    }
+    return config.withNodes(nodes);
+  }
+
+  /** Refuses a new cluster that would not survive the loss of a named zone. */
+  public static void requireSafe(ClusterConfig config) {
+    refuse(config.dcs().stream().flatMap(dc -> risks(config, dc).stream()).toList(), "");
+  }
+
+  /** Refuses an edit that leaves a role in too few zones, unless that role was so before. */
+  static void requireAsSafe(ClusterConfig before, ClusterConfig after, String remedy) {
+    List<ZoneRisk> fresh = new ArrayList<>();
+    for (Dc dc : after.dcs()) {
+      List<ZoneRisk> known = risks(before, dc);
+      risks(after, dc).stream()
+          .filter(risk -> known.stream().noneMatch(old -> old.role() == risk.role()))
+          .forEach(fresh::add);
+    }
+    refuse(fresh, remedy);
+  }
+
+  private static List<ZoneRisk> risks(ClusterConfig config, Dc dc) {
+    return ZoneRisk.ofMachines(new Layout(config), dc);
+  }
+
+  private static void refuse(List<ZoneRisk> risks, String remedy) {
+    if (!risks.isEmpty()) {
+      throw Failure.usage(
+          risks.stream()
+              .map(ZoneRisk::text)
+              .collect(
+                  Collectors.joining(
+                      "; ", "the loss of one zone would then not be survived: ", remedy)));
+    }
+  }
+
+  /** A new machine names its zone if its data center's others do, and only then. */
+  static void requireZoneAsOthers(ClusterConfig config, Machine machine) {
+    boolean areNamed = Zones.areNamed(config, machine.dc());
+    if (areNamed && machine.zone() == null) {
+      throw Failure.usage(
+          "the %s has zones, so %s needs zone=NAME. %s"
+              .formatted(machine.dc(), machine.name(), describe(config, machine.dc())));
+    }
+    if (!areNamed && machine.zone() != null && config.dcs().contains(machine.dc())) {
+      throw unnamed(machine.dc());
+    }
+  }
+
+  static Failure unnamed(Dc dc) {
+    return Failure.usage(
+        "the other nodes of the " + dc + " have no zones; give them with feedshift zones name");
+  }
+
+  /** What there is to say about the zones of machines that have just got their roles. */
+  public static String describeNew(ClusterConfig config, Dc dc) {
+    return describe(config, dc)
+        + (Zones.areNamed(config, dc)
+            ? " It survives the loss of any one zone."
+            : " Roles that were left open are spread evenly over the lines. Add zone=NAME to each line if you can.");
+  }
+
+  /** One sentence on a data center's zones. */
+  public static String describe(ClusterConfig config, Dc dc) {
+    if (!Zones.areNamed(config, dc)) {
+      return "No zones are known in the %s, so the loss of one may lose saved events.".formatted(dc);
+    }
+    List<Node> nodes =
+        config.nodes().stream().filter(node -> node.dc() == dc && !config.isDrained(node)).toList();
+    return Zones.group(nodes, Node::zone).stream()
+        .map(zone -> zone.size() + " in zone " + Objects.requireNonNull(zone.getFirst().zone()))
+        .collect(Collectors.joining(", ", "Of the " + dc + "'s nodes, there are ", "."));
+  }
+}

@@ -13,12 +13,14 @@ import feedshift.runtime.MachineMemory;
 import feedshift.runtime.Method;
 import feedshift.runtime.Reservation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a second set of a store's parts run on one node, for an optional view. They get a folder of
@@ -178,6 +180,16 @@ final class ViewHost implements Host {
   @Override
   public Reservation reserve(long bytes) {
     return host.reserve(bytes);
+  }
+
+  @Override
+  public @Nullable MemorySegment mapOnDisk(long bytes) {
+    return host.mapOnDisk(bytes);
+  }
+
+  @Override
+  public long machineBytes() {
+    return host.machineBytes();
   }
 
   @Override

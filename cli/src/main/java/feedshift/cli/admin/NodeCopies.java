@@ -75,7 +75,7 @@ record NodeCopies(int held, int live, int behind, int serving, int placed) {
   }
 
   /** A gateway whose file lacks an added node gives its number. */
-  private static Predicate<JsonNode> names(ClusterConfig config, String field, Node node) {
+  static Predicate<JsonNode> names(ClusterConfig config, String field, Node node) {
     List<String> names = List.of(node.name(), "node " + config.nodes().indexOf(node));
     return shard ->
         shard.path(field).valueStream().map(JsonNode::asString).anyMatch(names::contains);

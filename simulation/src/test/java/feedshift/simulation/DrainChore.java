@@ -24,9 +24,12 @@ final class DrainChore implements Chore {
     Dc dc = run.anySide();
     int[] nodes = cluster.layout.ofRowStore(cluster.layout.newestRowStore()).nodes(dc, Role.ROW);
     drained = nodes[run.random.nextInt(nodes.length)];
-    if (Arrays.stream(cluster.spareRowNodes(dc)).noneMatch(node -> node == drained)) {
+    // Its zone may have no other row node.
+    boolean hasZones = Zoning.isIn(cluster.world.seed());
+    if (hasZones || Arrays.stream(cluster.spareRowNodes(dc)).noneMatch(node -> node == drained)) {
+      int index = hasZones ? Zoning.indexBeside(cluster, drained) : 50;
       ClusterConfig.Node added =
-          cluster.shape.node(dc, 50, Role.ROW).holding(cluster.layout.node(drained).holds());
+          cluster.shape.node(dc, index, Role.ROW).holding(cluster.layout.node(drained).holds());
       cluster.diary.note("add " + added.name());
       cluster.edit(file -> FileEdits.add(file, added));
     }

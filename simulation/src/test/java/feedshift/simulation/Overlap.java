@@ -52,6 +52,14 @@ final class Overlap {
         case JOIN, ABANDON, REFILL, LONE_REFILL, OLD_DISKS -> {}
       }
     }
+    if (mendsZones(trial.world.seed())) {
+      chores.add(new ZonesChore(this));
+    }
+  }
+
+  /** Of the seeds with {@link Zoning}, the odd ones start without naming their zones. */
+  static boolean mendsZones(long seed) {
+    return isOf(seed) && Zoning.isIn(seed) && seed % 2 != 0;
   }
 
   static boolean isOf(long seed) {
@@ -92,6 +100,9 @@ final class Overlap {
       awaitChores();
       chores.forEach(Chore::conclude);
       compareStores();
+      if (Zoning.isIn(trial.world.seed())) {
+        ZoneLoss.strike(trial, random);
+      }
     } finally {
       begun.values().forEach(Script::close);
     }

@@ -1,5 +1,6 @@
 package feedshift.simulation;
 
+import feedshift.core.config.Zones;
 import feedshift.cli.cluster.LogPlanner;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
@@ -96,6 +97,9 @@ final class Reseating {
             List<Integer> nodes =
                 new ArrayList<>(IntStream.of(cluster.nodes(dc, Role.LOG)).boxed().toList());
             Collections.shuffle(nodes, random);
+            if (Zoning.isIn(cluster.world.seed())) {
+              nodes = Zones.inTurn(nodes, node -> Zoning.zoneOf(cluster, node));
+            }
             useOnly(
                 dc, nodes.stream().limit(random.nextInt(3, 5)).mapToInt(node -> node).toArray());
             changeLater(times - 1, random);

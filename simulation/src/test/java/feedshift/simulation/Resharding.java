@@ -40,7 +40,8 @@ final class Resharding {
     List<String> names = new ArrayList<>();
     for (Dc dc : config.dcs()) {
       for (int i = 0; i < nodesPerDc; i++) {
-        nodes.add(shape.node(dc, 100 * (config.reshards().size() + 1) + i, Role.ROW));
+        int index = 100 * (config.reshards().size() + 1) + i;
+        nodes.add(Zoning.placed(config, shape.node(dc, index, Role.ROW)));
         names.add(nodes.getLast().name());
       }
     }

@@ -1,5 +1,7 @@
 package feedshift.cli.cluster;
 
+import feedshift.core.config.Dc;
+import feedshift.simulation.Zoning;
 import feedshift.core.config.ClusterConfig;
 import java.util.List;
 
@@ -8,14 +10,14 @@ public final class FileEdits {
   private FileEdits() {}
 
   public static ClusterConfig add(ClusterConfig config, ClusterConfig.Node node) {
-    return NodeChanges.append(config, node);
+    return NodeChanges.append(config, Zoning.placed(config, node));
   }
 
   public static ClusterConfig join(ClusterConfig config, List<ClusterConfig.Node> nodes) {
     ClusterConfig joined = config;
     for (ClusterConfig.Node node : nodes) {
-      joined = NodeChanges.withLast(joined, node);
+      joined = NodeChanges.withLast(joined, Zoning.placed(config, node));
     }
-    return joined;
+    return LogPlanner.found(joined, Dc.WEST);
   }
 }

@@ -1,0 +1,45 @@
+package feedshift.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.cli.cluster.LogPlanner;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
+import feedshift.core.placement.ZoneRisk;
+
+/** Does what {@code zones name}, {@code zones mend} and {@code nodes rebalance} do. */
+final class ZonesChore implements Chore {
+  private final Overlap run;
+  private final Cluster cluster;
+
+  ZonesChore(Overlap run) {
+    this.run = run;
+    cluster = run.cluster;
+  }
+
+  @Override
+  public void begin() {
+    cluster.diary.note("name the zones");
+    cluster.edit(Zoning::named);
+    for (Dc dc : cluster.layout.config().dcs()) {
+      run.linger(2000);
+      cluster.diary.note("mend the " + dc);
+      cluster.edit(file -> LogPlanner.mend(file, dc));
+      if (cluster.absences.isInService(dc)) {
+        var _ = run.commands.give(dc, Operator.call("rebalance", "{}"));
+      }
+    }
+    cluster.diary.count("clusters that named their zones", 1);
+  }
+
+  @Override
+  public void awaitEnd(Dc dc) {
+    new Reseating(cluster).finish();
+    run.trial.operator.rebalance(dc, "");
+    int running =
+        cluster.absences.nodesInService().filter(it -> cluster.has(it, Role.LOG)).max().orElseThrow();
+    Layout layout = cluster.files.layoutOf(running);
+    assertThat(ZoneRisk.ofSeats(layout, dc)).isEmpty();
+  }
+}

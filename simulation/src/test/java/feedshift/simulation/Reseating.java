@@ -1,6 +1,5 @@
 package feedshift.simulation;
 
-import feedshift.core.config.Zones;
 import feedshift.cli.cluster.LogPlanner;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
@@ -8,6 +7,7 @@ import feedshift.core.config.Layout;
 import feedshift.core.config.LogPlan;
 import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
+import feedshift.core.config.Zones;
 import feedshift.log.seats.Leftovers;
 import feedshift.simhost.SimDisk;
 import java.time.Duration;

@@ -38,7 +38,12 @@ final class ZonesChore implements Chore {
     new Reseating(cluster).finish();
     run.trial.operator.rebalance(dc, "");
     int running =
-        cluster.absences.nodesInService().filter(it -> cluster.has(it, Role.LOG)).max().orElseThrow();
+        cluster
+            .absences
+            .nodesInService()
+            .filter(it -> cluster.has(it, Role.LOG))
+            .max()
+            .orElseThrow();
     Layout layout = cluster.files.layoutOf(running);
     assertThat(ZoneRisk.ofSeats(layout, dc)).isEmpty();
   }

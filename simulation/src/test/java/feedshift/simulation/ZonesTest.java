@@ -17,7 +17,18 @@ class ZonesTest {
   /** Four log nodes, five row nodes and two hubs, in three zones. */
   private static final Shape UNEVEN =
       new Shape(
-              4, 4, 4, 5, 1, false, 2, 64 << 10, 25, Duration.ofMillis(60), Duration.ofMillis(1), Duration.ofMillis(20))
+              4,
+              4,
+              4,
+              5,
+              1,
+              false,
+              2,
+              64 << 10,
+              25,
+              Duration.ofMillis(60),
+              Duration.ofMillis(1),
+              Duration.ofMillis(20))
           .with(new Shape.Scale(1, 0, 0, 2));
 
   private static void loseEachZoneInTurn(UnaryOperator<ClusterConfig> file) {

@@ -13,7 +13,9 @@ import java.util.Arrays;
  * an even number of shards has four zones, and any other three.
  */
 public final class Zoning {
-  /** A multiple of every number of zones, above the index of any node that a cluster starts with. */
+  /**
+   * A multiple of every number of zones, above the index of any node that a cluster starts with.
+   */
   private static final int FIRST_SPARE_INDEX = 60;
 
   private Zoning() {}

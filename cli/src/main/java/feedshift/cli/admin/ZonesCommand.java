@@ -31,7 +31,8 @@ public final class ZonesCommand {
       @Mixin Target target,
       @Parameters(
               paramLabel = "HOSTS_FILE",
-              description = "Lines as deploy takes them, with zone=NAME for every node of a data center.")
+              description =
+                  "Lines as deploy takes them, with zone=NAME for every node of a data center.")
           Path hosts)
       throws IOException {
     List<Machine> lines = Machine.read(hosts);
@@ -140,8 +141,8 @@ public final class ZonesCommand {
     return shards.stream()
         .map(shard ->
             IntStream.range(0, layout.config().nodes().size())
-                .filter(
-                    node -> NodeCopies.names(layout.config(), "rows", layout.node(node)).test(shard))
+                .filter(node ->
+                    NodeCopies.names(layout.config(), "rows", layout.node(node)).test(shard))
                 .toArray())
         .toList();
   }

@@ -98,7 +98,8 @@ public final class ZoneChanges {
   /** One sentence on a data center's zones. */
   public static String describe(ClusterConfig config, Dc dc) {
     if (!Zones.areNamed(config, dc)) {
-      return "No zones are known in the %s, so the loss of one may lose saved events.".formatted(dc);
+      return "No zones are known in the %s, so the loss of one may lose saved events."
+          .formatted(dc);
     }
     List<Node> nodes =
         config.nodes().stream().filter(node -> node.dc() == dc && !config.isDrained(node)).toList();

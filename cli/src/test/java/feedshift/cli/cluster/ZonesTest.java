@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
-import feedshift.core.config.LogPlan;
-import java.util.function.Consumer;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.Machine;
 import feedshift.cli.sizing.Plans;
@@ -14,6 +12,7 @@ import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.ClusterFile;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.LogPlan;
 import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
 import feedshift.core.placement.Balancer;
@@ -25,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -272,7 +272,8 @@ class ZonesTest {
             "zone=c|zone=", "line 4: a zone's name takes letters",
             "zone=c|zone=c zone=d", "this line names two",
             "zone=c|zone=A", "the zones a and A of the east differ only in case",
-            "b east 4 gateway,|b east 4 ", "gateway nodes are only in zone a, and must be in 2 zones")
+            "b east 4 gateway,|b east 4 ",
+                "gateway nodes are only in zone a, and must be in 2 zones")
         .forEach((edit, message) -> {
           String[] parts = edit.split("\\|", -1);
           List<String> hosts =
@@ -323,8 +324,7 @@ class ZonesTest {
     ClusterConfig config = deploy(hosts);
     ClusterConfig ring =
         config.withLogPlan(
-            new LogPlan(
-                Dc.EAST, 4, List.of(), config.logPlans().getFirst().partitions()));
+            new LogPlan(Dc.EAST, 4, List.of(), config.logPlans().getFirst().partitions()));
     assertThatThrownBy(() -> new Layout(config).update(ring)).hasMessageContaining("first_seats");
   }
 }

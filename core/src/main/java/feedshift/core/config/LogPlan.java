@@ -3,16 +3,16 @@ package feedshift.core.config;
 import static feedshift.core.config.ClusterRules.inRange;
 import static feedshift.core.config.ClusterRules.require;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where one data center's log replicas should be, once log nodes have been added or drained there, or if its zones need it.
- * {@link LogSeats} says where they are.
+ * Where one data center's log replicas should be, once log nodes have been added or drained there,
+ * or if its zones need it. {@link LogSeats} says where they are.
  *
  * @param founders how many log nodes the data center began with, which gives the first placement
  * @param drained log nodes that should hold no replica, by name
@@ -20,7 +20,12 @@ import java.util.stream.IntStream;
  * @param firstSeats the same as the data center began, or null if its founders formed a ring. Raft
  *     knows the seats by these nodes, so it never changes
  */
-public record LogPlan(Dc dc, int founders, List<String> drained, List<List<String>> partitions, @Nullable List<List<String>> firstSeats) {
+public record LogPlan(
+    Dc dc,
+    int founders,
+    List<String> drained,
+    List<List<String>> partitions,
+    @Nullable List<List<String>> firstSeats) {
   /** A plan for founders that formed a ring. */
   public LogPlan(Dc dc, int founders, List<String> drained, List<List<String>> partitions) {
     this(dc, founders, drained, partitions, null);
@@ -56,7 +61,11 @@ public record LogPlan(Dc dc, int founders, List<String> drained, List<List<Strin
   }
 
   private static void checkSeats(
-      ClusterConfig config, String prefix, List<List<String>> seats, Set<String> usable, String what) {
+      ClusterConfig config,
+      String prefix,
+      List<List<String>> seats,
+      Set<String> usable,
+      String what) {
     require(
         seats.size() == config.partitions(),
         prefix + "it must list all " + config.partitions() + " partitions");

@@ -112,9 +112,7 @@ public final class LogSeats {
       for (int partition = 0; partition < config.partitions(); partition++) {
         Group group = group(dc, partition);
         group.planned =
-            plan == null
-                ? group.holders
-                : numbers(names, plan.partitions().get(partition));
+            plan == null ? group.holders : numbers(names, plan.partitions().get(partition));
       }
     }
   }

@@ -30,7 +30,8 @@ public final class Zones {
   public static <T> List<List<T>> group(
       List<T> items, Function<? super T, ? extends @Nullable Object> zoneOf) {
     Map<@Nullable Object, List<T>> zones = new LinkedHashMap<>();
-    items.forEach(item -> zones.computeIfAbsent(zoneOf.apply(item), _ -> new ArrayList<>()).add(item));
+    items.forEach(
+        item -> zones.computeIfAbsent(zoneOf.apply(item), _ -> new ArrayList<>()).add(item));
     return List.copyOf(zones.values());
   }
 

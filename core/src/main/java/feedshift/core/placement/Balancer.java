@@ -74,7 +74,8 @@ public final class Balancer {
   /** A node's share is smaller by the shards of another kind that {@code others} gives it. */
   static List<List<Integer>> spread(
       List<List<Integer>> before, List<List<Integer>> others, Teams teams) {
-    List<List<Integer>> placed = before.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
+    List<List<Integer>> placed =
+        before.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
     for (int team = 0; team < teams.members().size(); team++) {
       int[] owners = new Balancer(teams, before, placed).divide(team, node -> count(others, node));
       IntStream.range(0, owners.length).forEach(shard -> placed.get(shard).add(owners[shard]));

@@ -49,9 +49,9 @@ public record Teams(List<List<Integer>> members, Function<Integer, ?> zoneOf, in
 
   /**
    * Teams that let each shard's copies be in different zones. A zone with more than its share of
-   * the nodes forms teams of its own. The other zones' nodes are lined up zone by zone, and cut into
-   * equal teams. A zone may then reach into one team too many, but that team has another zone's
-   * node for the shards which this zone has often enough. See journal/zones.md.
+   * the nodes forms teams of its own. The other zones' nodes are lined up zone by zone, and cut
+   * into equal teams. A zone may then reach into one team too many, but that team has another
+   * zone's node for the shards which this zone has often enough. See journal/zones.md.
    */
   public static Teams byZone(int[] nodes, Function<Integer, ?> zoneOf, int count) {
     List<List<Integer>> zones = Zones.group(IntStream.of(nodes).boxed().toList(), zoneOf);

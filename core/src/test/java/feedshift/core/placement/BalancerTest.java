@@ -26,8 +26,7 @@ class BalancerTest {
   void growingByWholeTeamsMovesOnlyToNewNodesAndKeepsOneRouteForEachMember() {
     List<List<Integer>> before = ON_THREE;
     for (int nodes = 6; nodes <= 24; nodes += 3) {
-      List<List<Integer>> after =
-          spread(before, List.of(), IntStream.range(0, nodes).toArray(), 3);
+      List<List<Integer>> after = spread(before, List.of(), IntStream.range(0, nodes).toArray(), 3);
       assertThat(Set.copyOf(after)).hasSize(nodes / 3);
       for (int shard = 0; shard < SHARDS; shard++) {
         assertThat(after.get(shard))

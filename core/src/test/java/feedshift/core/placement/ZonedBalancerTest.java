@@ -74,15 +74,15 @@ class ZonedBalancerTest {
     int skew = random.nextInt(3);
     List<Integer> zoneOf =
         IntStream.range(0, 24)
-            .mapToObj(
-                node -> node < 3 ? node : Math.max(0, random.nextInt(-skew * zones, zones)))
+            .mapToObj(node -> node < 3 ? node : Math.max(0, random.nextInt(-skew * zones, zones)))
             .toList();
     int shards = random.nextInt(1, 50);
     int[] unaware = IntStream.range(0, random.nextInt(3, 24)).toArray();
     List<List<Integer>> placement = Collections.nCopies(shards, List.of());
     placement = Balancer.spread(placement, List.of(), Teams.keeping(placement, unaware, 3));
     for (int change = 0; change < 5; change++) {
-      int[] nodes = IntStream.range(0, 24).filter(node -> node < 3 || random.nextBoolean()).toArray();
+      int[] nodes =
+          IntStream.range(0, 24).filter(node -> node < 3 || random.nextBoolean()).toArray();
       int copies = Math.min(nodes.length, random.nextBoolean() ? 3 : random.nextInt(3, 9));
       placement = spread(placement, nodes, zoneOf::get, copies);
 

@@ -1,10 +1,10 @@
 package feedshift.gateway.routing;
 
-import java.util.List;
-import feedshift.core.config.Zones;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
+import feedshift.core.config.Zones;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +28,8 @@ public final class Hubs {
   private final int rank;
 
   public Hubs(Layout layout, int node) {
-    List<Integer> all = IntStream.of(layout.nodes(layout.node(node).dc(), Role.HUB)).boxed().toList();
+    List<Integer> all =
+        IntStream.of(layout.nodes(layout.node(node).dc(), Role.HUB)).boxed().toList();
     int[] hubs = Zones.inTurn(all, layout::zoneOf).stream().mapToInt(hub -> hub).toArray();
     int first = Math.clamp(Math.round(SHARE_FOR_CUTS * hubs.length), 2, MOST_FOR_CUTS);
     boolean specialize = hubs.length >= LEAST_TO_SPECIALIZE;
@@ -60,7 +61,10 @@ public final class Hubs {
   /** A group's hubs, this node's own first. */
   public int[] forAppends(int group) {
     return ownFirst(
-        Arrays.copyOfRange(forAppends, group * forAppends.length / groups, (group + 1) * forAppends.length / groups));
+        Arrays.copyOfRange(
+            forAppends,
+            group * forAppends.length / groups,
+            (group + 1) * forAppends.length / groups));
   }
 
   private int[] ownFirst(int[] hubs) {

@@ -1,8 +1,8 @@
 package feedshift.cli.cluster;
 
+import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.simulation.Zoning;
-import feedshift.core.config.ClusterConfig;
 import java.util.List;
 
 /** The commands' edits of a cluster file, for simulated nodes, which have no ports to choose. */

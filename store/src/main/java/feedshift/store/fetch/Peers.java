@@ -1,6 +1,5 @@
 package feedshift.store.fetch;
 
-import java.util.List;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -8,6 +7,7 @@ import feedshift.core.config.Role;
 import feedshift.core.config.Sharding.Kind;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 

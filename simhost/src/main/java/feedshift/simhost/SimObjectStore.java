@@ -34,6 +34,7 @@ public final class SimObjectStore {
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
   private String location = "first";
+  private String garbledKey = "";
   private int readsInThisTask;
   private int mostReadsInATask;
 
@@ -76,6 +77,11 @@ public final class SimObjectStore {
 
   public void damage(String key, int position) {
     object(key)[position] ^= -1;
+  }
+
+  /** As {@link State#GARBLES_READS}, for one object alone. */
+  public void garbleReadsOf(String key) {
+    garbledKey = key;
   }
 
   public void delete(String key) {
@@ -122,7 +128,7 @@ public final class SimObjectStore {
           throw new DamagedData(key + " is missing");
         }
         System.arraycopy(bytes, (int) position, into, offset, length);
-        if (state == State.GARBLES_READS) {
+        if (state == State.GARBLES_READS || key.equals(garbledKey)) {
           into[offset + length / 2] ^= -1;
         }
       }

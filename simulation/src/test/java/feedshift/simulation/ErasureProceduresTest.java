@@ -266,6 +266,23 @@ class ErasureProceduresTest {
   }
 
   @Test
+  void eachTextWaitsOnceAndAPostWithoutOneDoesNotWait() {
+    ErasureRun run = ErasureRun.start();
+    App app = run.app();
+    List<String> texts =
+        List.of(
+            app.review(CROWD, 1, Purges.text(1)),
+            app.edit(CROWD, 2, 1, Purges.text(2)),
+            app.edit(CROWD, 3, 1, Purges.text(3)));
+    run.cluster().cutLink();
+    Arrays.stream(Dc.values()).forEach(dc -> app.save(dc, texts));
+    run.world().heal();
+    app.save(EAST, app.review(CROWD, 4, ""), app.delete(CROWD, 5, 1), app.delete(CROWD, 6, 4));
+    run.seconds(5);
+    assertThat(run.waiting(CROWD)).isEqualTo(3);
+  }
+
+  @Test
   void anEditWaitsEvenIfItsPostNeverCameOrIsErasedAlready() {
     ErasureRun run = ErasureRun.start();
     run.app()

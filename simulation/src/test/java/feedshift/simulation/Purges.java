@@ -107,7 +107,6 @@ final class Purges {
         () -> {
           cluster.world.runFor(Duration.ofMillis(100));
           Http.Reply status = app.answer(dc, STATUS);
-          Reseating.deleteDamagedObjectsOfFormerHolders(cluster, status.text());
           cluster.claims.claimIfAskedBy(status.text(), dc);
           return isDone(status);
         },

@@ -16,15 +16,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * An operator who drains log nodes, and lets them hold replicas again, so that seats keep moving.
  */
 final class Reseating {
-  private static final Pattern DAMAGED_OBJECT =
-      Pattern.compile("the damaged object ([^/]+/([^/]+)/log-(\\d+)/[^,]+),");
 
   private final Cluster cluster;
   private boolean isRunning;
@@ -59,28 +56,6 @@ final class Reseating {
                       .toList()));
     }
     return planned.withNodes(nodes);
-  }
-
-  /** No replica repairs those, so a purge names them, and the operator deletes them. */
-  static void deleteDamagedObjectsOfFormerHolders(Cluster cluster, String purgeStatus) {
-    DAMAGED_OBJECT
-        .matcher(purgeStatus)
-        .results()
-        .forEach(named -> {
-          int node =
-              IntStream.of(cluster.all())
-                  .filter(any -> cluster.name(any).equals(named.group(2)))
-                  .findAny()
-                  .orElseThrow();
-          int partition = Integer.parseInt(named.group(3));
-          if (cluster
-              .files
-              .layoutOf(node)
-              .logPartitionsOf(node)
-              .noneMatch(own -> own == partition)) {
-            cluster.archive.delete(named.group(1));
-          }
-        });
   }
 
   void start(RandomGenerator random) {

@@ -44,6 +44,19 @@ class StuckPurgeTest {
   }
 
   @Test
+  void aMergeOfRowsThatNeverGoesOn() {
+    run.postIntoRowFiles();
+    run.delete(EAST);
+    run.world().setThreadDelays(Duration.ofMillis(1), Duration.ofSeconds(150));
+    run.app().answer(EAST, Purges.START);
+    run.seconds(120);
+    assertStuckOn("a file may hang");
+
+    run.world().setThreadDelays(Duration.ofMillis(1), Duration.ofMillis(40));
+    assertEnds();
+  }
+
+  @Test
   void aReplicaThatIsCutOffFromItsPeers() {
     run.post(EAST);
     run.seconds(2);

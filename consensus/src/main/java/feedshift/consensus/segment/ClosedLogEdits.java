@@ -18,9 +18,8 @@ public final class ClosedLogEdits {
         .toList();
   }
 
-  /** Durably edits a file's intact entries. False if it has other bytes too, which stay. */
-  public static boolean edit(Disk folder, String name, EntryEditor editor, long spareBytes) {
-    boolean isWhole = true;
+  /** Durably edits a file's intact entries, and zeroes its damaged bytes. */
+  public static void edit(Disk folder, String name, EntryEditor editor, long spareBytes) {
     if (isDraft(name)) {
       folder.delete(name);
     } else {
@@ -28,14 +27,13 @@ public final class ClosedLogEdits {
           SegmentDraft draft =
               new SegmentDraft(
                   folder, new SegmentBytes(name, file::read, file.size()), editor, spareBytes)) {
-        isWhole = draft.editThrough(Long.MAX_VALUE).isWhole();
+        draft.editAndBlank();
         if (draft.hasChanges()) {
           draft.finish(file::read, file.size(), name);
         }
       }
     }
     folder.sync();
-    return isWhole;
   }
 
   private static boolean isDraft(String name) {

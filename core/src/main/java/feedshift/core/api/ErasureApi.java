@@ -110,7 +110,7 @@ public final class ErasureApi {
 
   public record Deletes(List<Delete> ofEvents) {}
 
-  /** Counts an author's deleted posts of which the post or the delete lies after a place. */
+  /** Counts an author's deleted texts of which the event or the delete lies after a place. */
   public static final Method<WaitingQuery, Waiting> WAITING =
       Method.of(234, "erasures_waiting", WaitingQuery.class, Waiting.class);
 

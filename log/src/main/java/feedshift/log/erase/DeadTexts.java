@@ -16,6 +16,7 @@ import feedshift.views.directory.PostRecord;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +36,7 @@ final class DeadTexts {
   private final DirectoryKeeper directory;
   private volatile Pace pace = Pace.STEADY;
   private final KeptTexts kept = new KeptTexts();
+  private final LongAdder spentBytes = new LongAdder();
 
   DeadTexts(Host host, DirectoryKeeper directory) {
     this.host = host;
@@ -99,6 +101,11 @@ final class DeadTexts {
     return directory.read(end, posts -> posts.deletedBeyond(author, place, end));
   }
 
+  /** What its editors have read and written. */
+  long spentBytes() {
+    return spentBytes.sum();
+  }
+
   /** Holds for all of its editors. */
   void setPace(Pace pace) {
     this.pace = pace;
@@ -146,6 +153,7 @@ final class DeadTexts {
 
     @Override
     public void spent(long bytes) {
+      spentBytes.add(bytes);
       for (unpacedBytes += bytes; unpacedBytes >= STEP_BYTES; unpacedBytes -= STEP_BYTES) {
         if (pace != Pace.UNLIMITED) {
           host.rest(REST_NANOS);

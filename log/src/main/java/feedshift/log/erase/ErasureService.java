@@ -6,6 +6,7 @@ import feedshift.log.partition.Places;
 import feedshift.log.seats.Leftovers.Leftover;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Standstill;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -19,6 +20,7 @@ public final class ErasureService {
   private final Supplier<List<Eraser>> erasers;
   private final Supplier<List<Leftover>> leftovers;
   private final IntFunction<Eraser> byPartition;
+  private final Standstill standstill;
   private @Nullable Loop thread;
 
   /**
@@ -34,6 +36,7 @@ public final class ErasureService {
     this.erasers = erasers;
     this.leftovers = leftovers;
     this.byPartition = byPartition;
+    standstill = new Standstill(host);
   }
 
   /** {@code settled} ends once a replica knows that its entries so far are committed, or gone. */
@@ -81,9 +84,14 @@ public final class ErasureService {
     // It is read first, so the replicas' reports go by a plan that is at least as new.
     int[] working = present.isEmpty() ? new int[0] : present.getFirst().workingLogNodes();
     present.forEach(eraser -> eraser.obey(orders, task -> thread().execute(task)));
+    // The replicas take turns on a few threads, so one of them may wait long while others go on.
+    String why =
+        standstill.explain(
+            present.stream().anyMatch(Eraser::isBusy),
+            present.stream().mapToLong(Eraser::progress).sum());
     return new ErasureApi.LogReport(
         Stream.concat(
-                present.stream().map(Eraser::report),
+                present.stream().map(eraser -> eraser.report(why)),
                 leftovers.get().stream().map(ErasureService::reportOf))
             .toList(),
         working,

@@ -98,7 +98,7 @@ public record Progress(
           nextIndex,
           object,
           step.cursor(),
-          leftover.isEmpty() ? step.leftover() : leftover);
+          leftover);
     }
   }
 

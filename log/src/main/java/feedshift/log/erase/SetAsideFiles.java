@@ -8,7 +8,6 @@ import feedshift.log.partition.Partition;
 import feedshift.log.recovery.CutOffEvents;
 import feedshift.log.recovery.OldLogFolders;
 import feedshift.runtime.ByteReader;
-import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Refused;
 import feedshift.runtime.SmallFile;
@@ -34,8 +33,7 @@ public final class SetAsideFiles {
     }
   }
 
-  /** The leftover names a file that could not be searched whole, or is empty. */
-  record Step(Cursor cursor, boolean isLast, String leftover) {}
+  record Step(Cursor cursor, boolean isLast) {}
 
   private final Partition partition;
   private final Disk disk;
@@ -81,22 +79,27 @@ public final class SetAsideFiles {
     }
   }
 
-  /** Durably erases in one file. */
-  Step eraseNext(Cursor cursor, Place horizon) {
+  /** Refuses while they {@link #areInUse}. Until then their damaged bytes may yet be mended. */
+  void requireUnused() {
     if (areInUse()) {
       throw new Refused(
           Refused.Reason.NOT_READY, "events that were set aside have yet to be saved again");
     }
+  }
+
+  /** Durably erases in one file. */
+  Step eraseNext(Cursor cursor, Place horizon) {
+    requireUnused();
     String name = firstAfter(cursor);
     if (name == null) {
-      return new Step(cursor, true, "");
+      return new Step(cursor, true);
     }
     try {
       if (!isCutOff(name)) {
         return eraseInOldLog(name, cursor, horizon);
       }
       eraseInCutOff(name, horizon);
-      return new Step(cursor.withDone(name), false, "");
+      return new Step(cursor.withDone(name), false);
     } catch (UncheckedIOException e) {
       // The disk may only be full for now, so the pass tries again.
       throw new Refused(
@@ -106,8 +109,6 @@ public final class SetAsideFiles {
               + " ("
               + e.getMessage()
               + "): mend the disk, or delete that");
-    } catch (DamagedData e) {
-      return new Step(cursor.withDone(name), false, name + " (" + e.getMessage() + ")");
     }
   }
 
@@ -116,18 +117,20 @@ public final class SetAsideFiles {
     String last = name.equals(cursor.folder()) ? cursor.file() : "";
     for (String file : ClosedLogEdits.filesIn(folder)) {
       if (file.compareTo(last) > 0) {
-        boolean isWhole =
-            ClosedLogEdits.edit(folder, file, texts.foreignEditor(horizon), DiskReserve.BYTES);
-        return new Step(
-            new Cursor(cursor.done(), name, file),
-            false,
-            isWhole ? "" : name + " (its file " + file + " is damaged or cut short)");
+        ClosedLogEdits.edit(folder, file, texts.foreignEditor(horizon), DiskReserve.BYTES);
+        return new Step(new Cursor(cursor.done(), name, file), false);
       }
     }
-    return new Step(cursor.withDone(name), false, "");
+    return new Step(cursor.withDone(name), false);
   }
 
   private void eraseInCutOff(String name, Place horizon) {
+    if (CutOffEvents.isDamaged(disk, name)) {
+      // It has one checksum, so none of its events can be trusted, and no text can be found.
+      disk.delete(name);
+      disk.sync();
+      return;
+    }
     SmallFile<CutOffEvents.Kept> file = CutOffEvents.file(disk, name);
     CutOffEvents.Kept kept = file.read();
     if (kept == null) {

@@ -10,6 +10,7 @@ import feedshift.runtime.Bytes;
 import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.SmallFile;
@@ -29,6 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class CutOffEvents {
 
+  private static final int VERSION = 1;
+  private static final Codec<Kept> CODEC = Codec.of(Kept.class);
   private static final Logger LOG = LoggerFactory.getLogger(CutOffEvents.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(200);
@@ -155,6 +158,18 @@ public final class CutOffEvents {
   }
 
   public static SmallFile<Kept> file(Disk disk, String name) {
-    return new SmallFile<>(disk, name, 1, Codec.of(Kept.class));
+    return new SmallFile<>(disk, name, VERSION, CODEC);
+  }
+
+  /** Whether such a file fails its checksum. A read error is thrown, since it may pass. */
+  public static boolean isDamaged(Disk disk, String name) {
+    try (DiskFile file = disk.open(name)) {
+      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      file.read(0, bytes, 0, bytes.length);
+      var _ = SmallFile.decode(name, VERSION, CODEC, bytes);
+      return false;
+    } catch (DamagedData _) {
+      return true;
+    }
   }
 }

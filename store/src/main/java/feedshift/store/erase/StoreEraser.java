@@ -9,6 +9,7 @@ import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.SmallFile;
+import feedshift.runtime.Standstill;
 import feedshift.store.copies.Copies;
 import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
@@ -49,6 +50,7 @@ public final class StoreEraser {
   private final LongSupplier freeBytes;
   private final CleanFiles cleanFiles;
   private final PausedCopies pausedCopies;
+  private final Standstill standstill;
   private final SmallFile<MergedAt> mergedAt;
 
   /**
@@ -77,6 +79,7 @@ public final class StoreEraser {
     host = node.host();
     cleanFiles = new CleanFiles(node);
     this.pausedCopies = pausedCopies;
+    standstill = new Standstill(host);
     mergedAt =
         new SmallFile<>(host.disk(), "merged-at", 1, Codec.of(MergedAt.class).paddedWithZeros(1));
     wanted = new long[node.layout().streams()];
@@ -186,7 +189,9 @@ public final class StoreEraser {
         break;
       }
     }
-    obstacle = why;
+    long steps = rowCopies().stream().mapToLong(copy -> ((RowStore) copy.store).compactionSteps()).sum();
+    String stuck = standstill.explain(isBusy && why.isEmpty(), steps - left.size());
+    obstacle = why.isEmpty() ? stuck : why;
   }
 
   private String obstacleTo(ShardReplica copy, long[] goal) {

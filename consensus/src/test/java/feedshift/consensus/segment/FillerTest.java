@@ -171,7 +171,9 @@ class FillerTest {
 
     assertThat(disk.size(FIRST)).isGreaterThan(endOf(FILLED));
     assertThat(flawsOfClosedLog()).isEmpty();
-    assertThat(ClosedLogEdits.edit(disk, FIRST, (_, _, _, _) -> false, 0)).isTrue();
+    byte[] before = disk.content(FIRST);
+    ClosedLogEdits.edit(disk, FIRST, (_, _, _, _) -> false, 0);
+    assertThat(disk.content(FIRST)).isEqualTo(before);
   }
 
   @Test
@@ -182,6 +184,7 @@ class FillerTest {
     }
 
     assertThat(flawsOfClosedLog()).singleElement().asString().contains("entry " + FILLED);
-    assertThat(ClosedLogEdits.edit(disk, FIRST, (_, _, _, _) -> false, 0)).isFalse();
+    ClosedLogEdits.edit(disk, FIRST, (_, _, _, _) -> false, 0);
+    assertThat(flawsOfClosedLog()).singleElement().asString().contains("entry " + FILLED);
   }
 }

@@ -96,7 +96,7 @@ class ErasureScenariosTest {
               .anyMatch(file -> file.endsWith(".rows"))
               .anyMatch(file -> file.contains(seed < 0 ? ".log." : ".log"));
           assertThat(admin(s, "erasures/" + AUTHOR).text())
-              .isEqualTo("{\"closed\":false,\"waiting\":30}");
+              .isEqualTo("{\"closed\":false,\"waiting\":60}");
 
           purge(s);
           assertThat(admin(s, "erasures/" + AUTHOR).json().get("waiting").asLong()).isZero();

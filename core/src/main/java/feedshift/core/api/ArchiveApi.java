@@ -22,14 +22,14 @@ public final class ArchiveApi {
    *
    * @param isOfNewCluster whether the node has started with {@code --new-cluster} and no log
    */
-  public record Keys(Key east, Key west, boolean isOfNewCluster) {}
+  public record Keys(OwnerKey east, OwnerKey west, boolean isOfNewCluster) {}
 
   /** Each claim draws a key, with a higher generation than any that its node knows of. */
-  public record Key(long generation, long random) {
-    public static final Key NONE = new Key(0, 0);
+  public record OwnerKey(long generation, long random) {
+    public static final OwnerKey NONE = new OwnerKey(0, 0);
 
     /** All nodes choose the same of two keys, even if those were drawn at the same time. */
-    public Key orNewer(Key other) {
+    public OwnerKey orNewer(OwnerKey other) {
       return generation > other.generation
               || (generation == other.generation && random > other.random)
           ? this

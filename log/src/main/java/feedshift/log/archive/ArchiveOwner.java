@@ -1,7 +1,7 @@
 package feedshift.log.archive;
 
 import feedshift.core.api.ArchiveApi;
-import feedshift.core.api.ArchiveApi.Key;
+import feedshift.core.api.ArchiveApi.OwnerKey;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
@@ -49,7 +49,7 @@ public final class ArchiveOwner {
   private final Notice notice;
 
   /** The key that this node offers if it turns out to be the first of a new cluster. */
-  private @Nullable Key founding;
+  private @Nullable OwnerKey founding;
 
   private Loop.Timer nextCheck = () -> {};
   private boolean isChecking;
@@ -88,7 +88,7 @@ public final class ArchiveOwner {
 
   private void begin() {
     if (firstReplicas()[0] == host.node()) {
-      founding = new Key(1, loop.random().nextLong());
+      founding = new OwnerKey(1, loop.random().nextLong());
     }
     keys.onNews(this::check);
     check();
@@ -116,10 +116,10 @@ public final class ArchiveOwner {
   }
 
   /** The clock outbids a key that only other nodes hold, as after a change of the archive. */
-  private Key replaceKey(long random) {
+  private OwnerKey replaceKey(long random) {
     voidEarlierClaims();
     long last = keys.of(home).orNewer(read()).generation();
-    Key key = new Key(Math.max(last + 1, host.wallMillis()), random);
+    OwnerKey key = new OwnerKey(Math.max(last + 1, host.wallMillis()), random);
     notice.putInOrder(key.generation(), key.random());
     if (!key.equals(read())) {
       throw new UncheckedIOException(new IOException("the archive does not show the new key"));
@@ -143,7 +143,7 @@ public final class ArchiveOwner {
     return Arrays.stream(layout.nodes(home, Role.LOG)).mapToObj(layout::nameOf).toList();
   }
 
-  private ArchiveApi.Claimed claimed(Key key, List<Integer> silent) {
+  private ArchiveApi.Claimed claimed(OwnerKey key, List<Integer> silent) {
     if (!keys.of(home).equals(key)) {
       throw new Refused(Refused.Reason.FAILED, "another log node holds a newer key");
     }
@@ -165,14 +165,14 @@ public final class ArchiveOwner {
     nextCheck.cancel();
     checkBeganAt = host.nanoTime();
     // One new disk proves nothing, since --new-cluster also mends a group that has lost two.
-    Key offer = keys.areOfNewCluster(firstReplicas()) ? founding : null;
+    OwnerKey offer = keys.areOfNewCluster(firstReplicas()) ? founding : null;
     var _ =
         CompletableFuture.supplyAsync(() -> look(offer), archive.threads())
             .whenCompleteAsync(this::endCheck, loop);
   }
 
   /** Gives the key that the archive names. */
-  private Key look(@Nullable Key offer) {
+  private OwnerKey look(@Nullable OwnerKey offer) {
     if (offer != null) {
       notice.putIfAbsent(offer.generation(), offer.random());
     }
@@ -181,12 +181,12 @@ public final class ArchiveOwner {
   }
 
   /** An archive that fails changes no verdict, since each overwrite asks it again. */
-  private void endCheck(@Nullable Key named, @Nullable Throwable thrown) {
+  private void endCheck(@Nullable OwnerKey named, @Nullable Throwable thrown) {
     if (named != null) {
       if (named.equals(founding)) {
         var _ = keys.spread(home, named);
       }
-      if (!named.equals(Key.NONE)) {
+      if (!named.equals(OwnerKey.NONE)) {
         founding = null;
       }
       settle(isHeld(named));
@@ -222,13 +222,13 @@ public final class ArchiveOwner {
     return isHeld(read());
   }
 
-  private boolean isHeld(Key named) {
-    return !named.equals(Key.NONE) && named.equals(keys.of(home));
+  private boolean isHeld(OwnerKey named) {
+    return !named.equals(OwnerKey.NONE) && named.equals(keys.of(home));
   }
 
-  private Key read() {
+  private OwnerKey read() {
     long[] numbers = notice.read(2);
-    return numbers == null ? Key.NONE : new Key(numbers[0], numbers[1]);
+    return numbers == null ? OwnerKey.NONE : new OwnerKey(numbers[0], numbers[1]);
   }
 
   private static String messageOf(Throwable thrown) {

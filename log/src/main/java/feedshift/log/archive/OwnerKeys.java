@@ -1,7 +1,7 @@
 package feedshift.log.archive;
 
 import feedshift.core.api.ArchiveApi;
-import feedshift.core.api.ArchiveApi.Key;
+import feedshift.core.api.ArchiveApi.OwnerKey;
 import feedshift.core.api.ArchiveApi.Keys;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -43,7 +43,7 @@ public final class OwnerKeys {
     this.layout = layout;
     this.isOfNewCluster = isOfNewCluster;
     loop = host.newLoop("archive-keys");
-    held = new Keys(Key.NONE, Key.NONE, isOfNewCluster);
+    held = new Keys(OwnerKey.NONE, OwnerKey.NONE, isOfNewCluster);
   }
 
   /** {@code isOfNewCluster} is as in {@link Keys}. */
@@ -61,7 +61,7 @@ public final class OwnerKeys {
   }
 
   /** Safe on any thread. */
-  Key of(Dc dc) {
+  OwnerKey of(Dc dc) {
     return dc == Dc.EAST ? held.east() : held.west();
   }
 
@@ -77,10 +77,10 @@ public final class OwnerKeys {
   }
 
   /** Takes a new key, offers it to all log nodes, and gives those that have not answered. */
-  CompletableFuture<List<Integer>> spread(Dc dc, Key key) {
+  CompletableFuture<List<Integer>> spread(Dc dc, OwnerKey key) {
     learn(
         host.node(),
-        new Keys(dc == Dc.EAST ? key : Key.NONE, dc == Dc.WEST ? key : Key.NONE, false));
+        new Keys(dc == Dc.EAST ? key : OwnerKey.NONE, dc == Dc.WEST ? key : OwnerKey.NONE, false));
     return share();
   }
 
@@ -104,7 +104,7 @@ public final class OwnerKeys {
     if (!withArchive.isEmpty()) {
       var _ = share();
     }
-    boolean lacksOne = withArchive.stream().map(this::of).anyMatch(Key.NONE::equals);
+    boolean lacksOne = withArchive.stream().map(this::of).anyMatch(OwnerKey.NONE::equals);
     loop.schedule(
         lacksOne && number < QUICK_ROUNDS ? QUICK_PERIOD : PERIOD, () -> round(number + 1));
   }

@@ -33,7 +33,7 @@ def body(bin, control):
         c.save([checkin(i, 100 + i) for i in range(20)], "w1")
         c.stop(*west)
         [c.procs[n].send_signal(signal.SIGCONT) for n in c.names("east")]
-        [c.replace(n) for n in west]
+        [c.replace(n, "--accept-loss") for n in west]
         c.spread()
         [c.start(n) for n in west]
         until(lambda: all(c.monitor(n, "/healthz")[0] == 200 for n in west), 90)

@@ -36,7 +36,7 @@ def body(bin, control):
             time.sleep(20)
         else:
             for name in c.names("west"):
-                c.replace(name)
+                c.replace(name, "--accept-loss")
             c.spread()
             for name in c.names("west"):
                 c.start(name)

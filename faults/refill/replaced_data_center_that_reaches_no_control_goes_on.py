@@ -21,7 +21,7 @@ def body(bin, control):
         for name in west:
             host = c.node(name)["host"]
             ip("route add blackhole " + host)  # the operator is on the east's side of the cut
-            c.replace(name)
+            c.replace(name, "--accept-loss")
             ip("route del blackhole " + host)
             c.spaces["old-" + name] = c.spaces.pop(name)
             ip("link set to-%s down" % name)

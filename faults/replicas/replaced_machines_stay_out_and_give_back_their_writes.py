@@ -41,7 +41,7 @@ def body(bin, control):
         signal_all(old.values(), signal.SIGSTOP)
         signal_all(east, signal.SIGCONT)
         for name in west:
-            c.replace(name)
+            c.replace(name, "--accept-loss")
         c.spread()
         for name in west:
             c.start(name)

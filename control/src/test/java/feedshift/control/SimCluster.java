@@ -187,6 +187,12 @@ final class SimCluster {
 
     private void begin() {
       Arrays.stream(control).forEach(node -> RaftGroups.markNewCluster(world.disk(node)));
+      world
+          .host(gateway)
+          .serve(
+              LogApi.SAVED,
+              (_, query) ->
+                  CompletableFuture.completedFuture(new LogApi.Saved(saved[query.partition()])));
       Arrays.stream(nodes()).skip(1).forEach(SimCluster.this::boot);
       loop.execute(() -> {
         loop.every(PERIOD, this::reportPartition);

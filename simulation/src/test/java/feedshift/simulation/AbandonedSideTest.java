@@ -3,7 +3,6 @@ package feedshift.simulation;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.DcApi;
 import feedshift.core.api.DcState;
@@ -148,9 +147,9 @@ class AbandonedSideTest {
     assertThat(app.once(Dc.WEST, read(null)).status()).isEqualTo(503);
   }
 
-  /** An open bug: to the abandoned side this is a partition, in which it must take writes. */
+  /** To the abandoned side this is a partition, in which it must take writes: journal/islands.md. */
   @Test
-  void itAcknowledgesNothingThoughNoneOfItsNodesHearsOfIt() {
+  void whatItAcknowledgesWhileNoneOfItsNodesHearsOfItIsKept() {
     Cluster cluster = start(6);
     App app = new App(cluster);
     cluster.cutLink();
@@ -158,7 +157,20 @@ class AbandonedSideTest {
 
     cluster.world.runFor(Duration.ofSeconds(2));
     Http.Reply reply = app.once(Dc.WEST, App.write(List.of(app.photo(AUTHOR, 1))));
-    assumeTrue(reply.status() != 200, "expected to fail: it answers " + reply.text());
+    assertThat(reply.status()).as(reply::text).isEqualTo(200);
+    assertThat(app.answer(Dc.WEST, read(sessionOf(reply))).headerMap()).containsKey(BEHIND);
+
+    cluster.world.heal();
+    cluster.world.runFor(Duration.ofSeconds(3));
+    reply = app.once(Dc.WEST, App.write(List.of(app.photo(AUTHOR, 2))));
+    assertThat(reply.text()).contains("it was abandoned");
+
+    cluster.refill(Dc.WEST);
+    cluster.awaitReady(Duration.ofSeconds(90));
+    cluster.world.runFor(Duration.ofSeconds(3));
+    for (Dc dc : Dc.values()) {
+      assertThat(app.answer(dc, read(null)).json().path("entries")).hasSize(1);
+    }
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package feedshift.cli.admin;
 
+import feedshift.core.config.ClusterConfig.Node;
 import feedshift.cli.admin.Inventory.Entry;
 import feedshift.cli.cluster.Probe.Health;
 import feedshift.core.config.Dc;
@@ -15,13 +16,7 @@ final class AwaitedNodes {
   private AwaitedNodes() {}
 
   static List<String> advice(Layout layout, Dc dc, List<Entry> entries) {
-    if (layout.nodes(dc, Role.LOG).length == 0) {
-      return List.of();
-    }
-    return Stream.concat(
-            Stream.of(layout.nodes(dc, Role.CONTROL)),
-            IntStream.range(0, layout.partitions()).mapToObj(p -> layout.logReplicas(dc, p)))
-        .map(members -> IntStream.of(members).mapToObj(layout::node).toList())
+    return raftGroups(layout, dc)
         .map(members -> entries.stream().filter(entry -> members.contains(entry.node())).toList())
         .filter(group -> group.stream().anyMatch(entry -> entry.health() == Health.WAITING))
         .flatMap(List::stream)
@@ -29,5 +24,13 @@ final class AwaitedNodes {
         .map(entry -> AwaitedNode.advice(layout.config(), entry.node().name()))
         .distinct()
         .toList();
+  }
+
+  /** The members of control, and of each log partition. */
+  static Stream<List<Node>> raftGroups(Layout layout, Dc dc) {
+    return Stream.concat(
+            Stream.of(layout.nodes(dc, Role.CONTROL)),
+            IntStream.range(0, layout.partitions()).mapToObj(p -> layout.logReplicas(dc, p)))
+        .map(members -> IntStream.of(members).mapToObj(layout::node).toList());
   }
 }

@@ -1,5 +1,6 @@
 package feedshift.control.ledger;
 
+import feedshift.core.api.Positions;
 import feedshift.core.api.Cut;
 import feedshift.core.api.Eras;
 import feedshift.core.api.ViewApi;
@@ -150,6 +151,19 @@ public final class PeerApi {
 
     public boolean holds(HomeCut other) {
       return IntStream.range(0, positions.length).allMatch(p -> positions[p] >= other.positions[p]);
+    }
+
+    /** The least cut that holds both. */
+    public HomeCut join(HomeCut other) {
+      return new HomeCut(Positions.max(positions, other.positions));
+    }
+
+    /** The first of the even steps to a later cut, each of which has about so many events. */
+    public HomeCut stepToward(HomeCut goal, long stepEvents) {
+      long steps = Math.max(1, Math.ceilDiv(goal.events() - events(), stepEvents));
+      long[] next = positions.clone();
+      Arrays.setAll(next, p -> positions[p] + Math.ceilDiv(goal.positions[p] - positions[p], steps));
+      return new HomeCut(next);
     }
 
     /** Each cut contains the one before, so this count orders them. */

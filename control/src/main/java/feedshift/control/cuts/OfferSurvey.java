@@ -1,0 +1,117 @@
+package feedshift.control.cuts;
+
+import feedshift.control.ledger.PeerApi.HomeCut;
+import feedshift.core.api.LogApi;
+import feedshift.core.api.LogApi.Saved;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Asks the log how far earlier cuts can have reached, for a control that may be on old disks. No cut
+ * took more than some replica had offered. See journal/first-cut-of-an-era.md.
+ */
+public final class OfferSurvey {
+  private static final Duration TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration RETRY = Duration.ofMillis(50);
+
+  /** How long a partition's third replica is awaited, if its word could make the cut much smaller. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private static final long FEW_EVENTS = 500;
+
+  private final Loop loop;
+  private final Layout layout;
+  private final Dc dc;
+  private final Consumer<HomeCut> onDone;
+
+  /** For each partition, the answers by seat. */
+  private final List<Map<Integer, Saved>> answers;
+
+  private boolean isPatient = true;
+  private boolean isOver;
+
+  /** {@code onDone} gets positions that are committed, and that hold every earlier cut. */
+  public OfferSurvey(Loop loop, Layout layout, Dc dc, Consumer<HomeCut> onDone) {
+    this.loop = loop;
+    this.layout = layout;
+    this.dc = dc;
+    this.onDone = onDone;
+    answers =
+        Stream.<Map<Integer, Saved>>generate(HashMap::new).limit(layout.partitions()).toList();
+  }
+
+  public void start() {
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      for (int seat = 0; seat < seatsOf(partition); seat++) {
+        ask(partition, seat);
+      }
+    }
+    loop.schedule(
+        PATIENCE,
+        () -> {
+          isPatient = false;
+          endIfAnswered();
+        });
+  }
+
+  public void stop() {
+    isOver = true;
+  }
+
+  private void ask(int partition, int seat) {
+    if (isOver) {
+      return;
+    }
+    loop.call(
+        layout.logReplicas(dc, partition)[seat],
+        LogApi.SAVED,
+        new LogApi.SavedQuery(partition),
+        TIMEOUT,
+        saved -> {
+          answers.get(partition).put(seat, saved);
+          endIfAnswered();
+        },
+        _ -> loop.schedule(RETRY, () -> ask(partition, seat)));
+  }
+
+  private void endIfAnswered() {
+    if (!isOver && IntStream.range(0, layout.partitions()).allMatch(this::isAnswered)) {
+      isOver = true;
+      onDone.accept(
+          new HomeCut(IntStream.range(0, layout.partitions()).mapToLong(this::reachOf).toArray()));
+    }
+  }
+
+  private boolean isAnswered(int partition) {
+    long withheld = most(partition, Saved::homePosition) - most(partition, Saved::offered);
+    return hasAllAnswers(partition)
+        || (answers.get(partition).size() > seatsOf(partition) / 2
+            && (!isPatient || withheld <= FEW_EVENTS));
+  }
+
+  /** A silent replica may have offered all that is saved, of which any majority knows. */
+  private long reachOf(int partition) {
+    return most(partition, hasAllAnswers(partition) ? Saved::offered : Saved::homePosition);
+  }
+
+  private boolean hasAllAnswers(int partition) {
+    return answers.get(partition).size() == seatsOf(partition);
+  }
+
+  private long most(int partition, ToLongFunction<Saved> position) {
+    return answers.get(partition).values().stream().mapToLong(position).max().orElse(0);
+  }
+
+  private int seatsOf(int partition) {
+    return layout.logReplicas(dc, partition).length;
+  }
+}

@@ -1,0 +1,102 @@
+package feedshift.simulation;
+
+import static feedshift.core.config.Dc.EAST;
+import static feedshift.core.config.Dc.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.control.ledger.PeerApi;
+import feedshift.core.config.Role;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * After a restart of control, the other side gets in one cut all that readers may have seen, and the
+ * rest in steps.
+ */
+class FirstCutTest {
+  private static final int EVENTS = 12_000;
+  private static final int USERS = 8;
+
+  private final SimWorld world = new SimWorld(3);
+  private final Cluster cluster = new Cluster(world, Shape.plain(64 << 20), new Diary(world));
+  private final App app = new App(cluster);
+  private final int[] control = cluster.nodes(EAST, Role.CONTROL);
+  private final int[] logs = cluster.nodes(EAST, Role.LOG);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatLostCutsHadShownGetsNoNewOrder(boolean isALogNodeAway) {
+    world.runFor(Duration.ofSeconds(2));
+    cluster.cutLink();
+    Disks old = Disks.of(cluster);
+    saveTheEvents();
+    world.runFor(Duration.ofSeconds(2));
+
+    old.putBack(control);
+    if (isALogNodeAway) {
+      world.pause(logs[0]);
+    }
+    world.heal();
+    world.runFor(Duration.ofSeconds(15));
+    if (isALogNodeAway) {
+      world.resume(logs[0]);
+    }
+
+    assertThat(stepsForTheWest()).containsExactly((long) EVENTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void whatWasSavedWhileControlWasDownComesInSteps(int shownBefore) {
+    app.save(EAST, App.each(0, shownBefore, id -> app.photo(Scenario.AUTHOR, id)));
+    world.runFor(Duration.ofSeconds(2));
+    cluster.kill(control);
+    world.runFor(Duration.ofSeconds(3));
+    saveTheEvents();
+    // The log's leaders hand over meanwhile, for lack of control.
+    world.runFor(Duration.ofSeconds(20));
+    cluster.start(control);
+
+    assertThat(stepsForTheWest()).allMatch(step -> step < EVENTS / 2);
+  }
+
+  /** The silent replica may have led, and may have offered those events to an earlier control. */
+  @Test
+  void butNotIfAReplicaCannotSayWhatItHadOffered() {
+    world.runFor(Duration.ofSeconds(2));
+    cluster.kill(control);
+    world.runFor(Duration.ofSeconds(3));
+    saveTheEvents();
+    cluster.kill(logs[0]);
+    cluster.start(control);
+
+    assertThat(stepsForTheWest()).containsExactly((long) EVENTS);
+  }
+
+  private void saveTheEvents() {
+    for (int user = 0; user < USERS; user++) {
+      long actor = Scenario.CROWD + user;
+      app.save(EAST, App.each(0, EVENTS / USERS, id -> app.like(actor, id, Scenario.AUTHOR, id)));
+    }
+  }
+
+  /** Waits until the west shows all events, and gives the size of each cut that it was offered. */
+  private List<Long> stepsForTheWest() {
+    cluster.awaitReady(Duration.ofSeconds(60));
+    world.runFor(Duration.ofSeconds(15));
+    for (int user = 0; user < USERS; user++) {
+      assertThat(app.counter(WEST, "/v1/users/" + (Scenario.CROWD + user), "likes"))
+          .isEqualTo(EVENTS / USERS);
+    }
+    List<PeerApi.HomeCut> cuts =
+        cluster.askControl(EAST, PeerApi.HOME_CUTS, new PeerApi.HomeCutsQuery(0, 0, 0)).cuts();
+    return IntStream.range(0, cuts.size())
+        .mapToObj(i -> cuts.get(i).events() - (i == 0 ? 0 : cuts.get(i - 1).events()))
+        .toList();
+  }
+}

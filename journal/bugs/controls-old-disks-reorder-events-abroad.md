@@ -1,6 +1,6 @@
-# After control's old disks, the other side shows events out of order
+Outdated: this bug is fixed by [the first cut of an era](../first-cut-of-an-era.md).
 
-This bug is open.
+# After control's old disks, the other side shows events out of order
 
 ## Found by
 

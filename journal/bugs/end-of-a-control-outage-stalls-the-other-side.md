@@ -1,3 +1,5 @@
+Partly outdated: [the first cut of an era](../first-cut-of-an-era.md) has replaced the rule for which cuts stay whole, and closed what is called open here.
+
 # The end of one side's control outage stalls the other side
 
 ## Found by

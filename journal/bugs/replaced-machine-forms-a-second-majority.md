@@ -1,3 +1,5 @@
+Partly outdated: [the entry on islands](../islands.md) has what now keeps two machines from being replaced together.
+
 # A replaced machine formed a second majority
 
 ## Found by

@@ -72,8 +72,10 @@ class FirstCutTest {
     cluster.kill(control);
     world.runFor(Duration.ofSeconds(3));
     saveTheEvents();
-    cluster.kill(logs[0]);
+    world.pause(logs[0]);
     cluster.start(control);
+    world.runFor(Duration.ofSeconds(10));
+    world.resume(logs[0]);
 
     assertThat(stepsForTheWest()).containsExactly((long) EVENTS);
   }

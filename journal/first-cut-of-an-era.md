@@ -1,0 +1,50 @@
+# The first cut after a restart of control
+
+Current.
+
+## The problem
+
+Control's cuts are the only record of the order in which a data center showed its events. If all three control nodes come back on earlier disks, that order is lost, and disks cannot show that they were put back. Any cut that takes only a part of the events in question may then give the other side a later event without an earlier one.
+Two scripts showed this on 0.9.3, `controls_old_disks_reorder_events_abroad` and `controls_old_disks_show_partitions_one_by_one`. [Two attempts](bugs/controls-old-disks-reorder-events-abroad.md) had looked for proof that cuts were lost, and failed.
+
+No proof is needed if every restart of all three counts as a possible restore: the first cut waits for every partition, and goes abroad whole. The wait needs no limit, because a partition that cannot answer stops that side's reads anyway.
+
+But a data center takes writes while its control is down. After an ordinary outage that one cut is then huge, and the other side's own events wait behind it. With the west's control killed for 55 s under 3,000 posts a second, the east failed three reads, although it had no fault.
+
+## Options
+
+| option | result |
+| --- | --- |
+| A gateway takes no write after five seconds without control | Built as a trial, in ten lines. The east then failed no read. But a power cut of all control machines at peak had refused no write before, and seven tests that write without control failed. On starved machines it could also refuse writes in a move |
+| Steps in the order in which events were saved | Wrong. An event that was saved first may have been shown later, if its partition's report was late |
+| Trust the nodes that check control's last record | They ask twice a second and may be cut off, so they can miss lost cuts |
+| Mark in each log entry whether it may enter a cut | Not built. It would outlast restarts of log nodes. But it needs a new entry format, and an entry to end the wait, which a full disk could not write |
+| **Each replica remembers what it has offered to control** | Chosen. No stored format changes |
+
+## How it works
+
+A lost cut cannot have taken more than some replica had told control of. So that amount is kept small while control is away.
+
+- A replica offers new events only within two seconds of an answer from control (`OfferedPosition`, `ControlLink`). It still reports its true length, which eras need, and says how many events it withholds.
+- A control that has restarted as a whole first asks every replica what it has offered (`OfferSurvey`). Until it knows, its answers tell the log to go on withholding.
+- The first cut with new events takes the most that any replica of each partition had offered, and at most 2,500 events more. It stays whole. The next cut takes the rest, which nobody has seen, and goes abroad in parts.
+
+All three replicas are asked because the log's leaders hand over again and again while they cannot reach control. That also settles a paused, deposed leader, which would report too little.
+A replica that has just started counts its whole log as offered. If one of the three stays silent for three seconds, control takes all that the other two have saved. Both make the cut larger, and never too small.
+
+The ledger knows that a cut is the first since a restart, so a leader that takes over in between asks again. A data center that is alone skips all this, since nobody follows its cuts one by one.
+
+A new log leader's first events reach a cut one round trip to control later than before. Nothing changes in a steady state.
+
+## What is left
+
+- If a log replica is away at the end of an outage of control, or has restarted late in it, its partitions' events still come in one step. That costs the other side time, and no right answer. The marks in the log would end it.
+- Old disks also take back what a side had shown of the other's events. It shows those again in their order, as in a catch-up. The promises do not cover three old disks of one group, and this is not mended.
+
+## A wrong guess
+
+I first expected the log's leader alone to know what it had offered. But with all control nodes dead, a leader hands over after one second.
+
+## Tests
+
+`FirstCutTest` has old disks and a plain outage in the simulation, and `CutPlannerTest` the rule itself. Beside the two scripts above, `restart_of_control_stalls_the_other_side` has the outage on real processes.

@@ -41,9 +41,12 @@ A new log leader's first events reach a cut one round trip to control later than
 - If a log replica is away at the end of an outage of control, or has restarted late in it, its partitions' events still come in one step. That costs the other side time, and no right answer. The marks in the log would end it.
 - Old disks also take back what a side had shown of the other's events. It shows those again in their order, as in a catch-up. The promises do not cover three old disks of one group, and this is not mended.
 
-## A wrong guess
+## Wrong guesses
 
-I first expected the log's leader alone to know what it had offered. But with all control nodes dead, a leader hands over after one second.
+My first form went on admitting the other side's events while home events were withheld. Seed 4 of the simulation broke "never reordered" at once.
+An event that both sides had accepted counts only by its home copy, and its mirrored repeat had entered a cut without that. Reports had always given both streams as of one entry, which hid the dependency. Now no mirrored event passes a home event that waits.
+
+I also expected the log's leader alone to know what it had offered. But with all control nodes dead, a leader hands over after one second.
 
 ## Tests
 

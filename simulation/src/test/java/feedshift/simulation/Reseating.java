@@ -7,6 +7,7 @@ import feedshift.core.config.Layout;
 import feedshift.core.config.LogPlan;
 import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
+import feedshift.core.config.Zones;
 import feedshift.log.seats.Leftovers;
 import feedshift.simhost.SimDisk;
 import java.time.Duration;
@@ -96,6 +97,9 @@ final class Reseating {
             List<Integer> nodes =
                 new ArrayList<>(IntStream.of(cluster.nodes(dc, Role.LOG)).boxed().toList());
             Collections.shuffle(nodes, random);
+            if (Zoning.isIn(cluster.world.seed())) {
+              nodes = Zones.inTurn(nodes, node -> Zoning.zoneOf(cluster, node));
+            }
             useOnly(
                 dc, nodes.stream().limit(random.nextInt(3, 5)).mapToInt(node -> node).toArray());
             changeLater(times - 1, random);

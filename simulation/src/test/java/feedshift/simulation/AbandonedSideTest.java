@@ -147,7 +147,9 @@ class AbandonedSideTest {
     assertThat(app.once(Dc.WEST, read(null)).status()).isEqualTo(503);
   }
 
-  /** To the abandoned side this is a partition, in which it must take writes: journal/islands.md. */
+  /**
+   * To the abandoned side this is a partition, in which it must take writes: journal/islands.md.
+   */
   @Test
   void whatItAcknowledgesWhileNoneOfItsNodesHearsOfItIsKept() {
     Cluster cluster = start(6);

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * After a restart of control, the other side gets in one cut all that readers may have seen, and the
- * rest in steps.
+ * After a restart of control, the other side gets in one cut all that readers may have seen, and
+ * the rest in steps.
  */
 class FirstCutTest {
   private static final int EVENTS = 12_000;

@@ -1,8 +1,8 @@
 package feedshift.cli.admin;
 
-import feedshift.core.config.ClusterConfig.Node;
 import feedshift.cli.admin.Inventory.Entry;
 import feedshift.cli.cluster.Probe.Health;
+import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;

@@ -16,14 +16,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Asks the log how far earlier cuts can have reached, for a control that may be on old disks. No cut
- * took more than some replica had offered. See journal/first-cut-of-an-era.md.
+ * Asks the log how far earlier cuts can have reached, for a control that may be on old disks. No
+ * cut took more than some replica had offered. See journal/first-cut-of-an-era.md.
  */
 public final class OfferSurvey {
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final Duration RETRY = Duration.ofMillis(50);
 
-  /** How long a partition's third replica is awaited, if its word could make the cut much smaller. */
+  /**
+   * How long a partition's third replica is awaited, if its word could make the cut much smaller.
+   */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private static final long FEW_EVENTS = 500;

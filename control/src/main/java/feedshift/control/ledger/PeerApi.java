@@ -1,8 +1,8 @@
 package feedshift.control.ledger;
 
-import feedshift.core.api.Positions;
 import feedshift.core.api.Cut;
 import feedshift.core.api.Eras;
+import feedshift.core.api.Positions;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -158,7 +158,8 @@ public final class PeerApi {
     public HomeCut stepToward(HomeCut goal, long stepEvents) {
       long steps = Math.max(1, Math.ceilDiv(goal.events() - events(), stepEvents));
       long[] next = positions.clone();
-      Arrays.setAll(next, p -> positions[p] + Math.ceilDiv(goal.positions[p] - positions[p], steps));
+      Arrays.setAll(
+          next, p -> positions[p] + Math.ceilDiv(goal.positions[p] - positions[p], steps));
       return new HomeCut(next);
     }
 

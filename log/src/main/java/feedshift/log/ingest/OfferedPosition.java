@@ -11,7 +11,9 @@ public final class OfferedPosition {
   /** Until then, an earlier run or an earlier holder of the seat may have offered anything. */
   private volatile boolean isKnown;
 
-  /** Call while the replica is current in its seat. Its log then has all that was offered before. */
+  /**
+   * Call while the replica is current in its seat. Its log then has all that was offered before.
+   */
   public void noteCurrent(long homeEnd) {
     if (!isKnown) {
       raiseTo(homeEnd);

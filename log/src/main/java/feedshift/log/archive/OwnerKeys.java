@@ -1,8 +1,8 @@
 package feedshift.log.archive;
 
 import feedshift.core.api.ArchiveApi;
-import feedshift.core.api.ArchiveApi.OwnerKey;
 import feedshift.core.api.ArchiveApi.Keys;
+import feedshift.core.api.ArchiveApi.OwnerKey;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;

@@ -93,12 +93,7 @@ public record Progress(
 
     Pass after(SetAsideFiles.Step step) {
       return new Pass(
-          goal,
-          step.isLast() ? Stage.OVER : stage,
-          nextIndex,
-          object,
-          step.cursor(),
-          leftover);
+          goal, step.isLast() ? Stage.OVER : stage, nextIndex, object, step.cursor(), leftover);
     }
   }
 

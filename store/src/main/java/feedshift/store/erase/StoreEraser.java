@@ -189,7 +189,8 @@ public final class StoreEraser {
         break;
       }
     }
-    long steps = rowCopies().stream().mapToLong(copy -> ((RowStore) copy.store).compactionSteps()).sum();
+    long steps =
+        rowCopies().stream().mapToLong(copy -> ((RowStore) copy.store).compactionSteps()).sum();
     String stuck = standstill.explain(isBusy && why.isEmpty(), steps - left.size());
     obstacle = why.isEmpty() ? stuck : why;
   }

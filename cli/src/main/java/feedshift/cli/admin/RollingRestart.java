@@ -1,5 +1,6 @@
 package feedshift.cli.admin;
 
+import feedshift.core.config.ClusterVersion;
 import feedshift.cli.admin.Inventory.Entry;
 import feedshift.cli.cluster.Probe;
 import feedshift.cli.console.Deadline;
@@ -20,8 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Restarts nodes one at a time, and takes each down only while the rest of its data center is
- * sound. In an upgrade the list nodes go first, since control cannot keep those of an earlier
- * release within their memory.
+ * sound.
  */
 final class RollingRestart {
   private static final Duration POLL = Duration.ofMillis(250);
@@ -43,40 +43,9 @@ final class RollingRestart {
   }
 
   void run(List<Node> nodes, boolean withServingLists) throws IOException, InterruptedException {
-    List<Node> first = new ArrayList<>();
-    for (Dc dc : nodes.stream().map(Node::dc).distinct().toList()) {
-      List<Entry> old = oldListNodes(dc);
-      List<Entry> left =
-          old.stream()
-              .filter(entry ->
-                  !nodes.contains(entry.node())
-                      || (entry.copies().serving() != 0 && !withServingLists))
-              .toList();
-      if (nodes.stream().anyMatch(node -> node.dc() == dc && isControl(node))) {
-        requireNone(
-            left,
-            "Nothing was restarted. Send apps to the %s, and run: feedshift nodes restart --dc %s --with-list"
-                .formatted(dc.other(), dc));
-      }
-      Stream.concat(
-              old.stream(),
-              inventory.take(dc).stream()
-                  .filter(RollingRestart::isOldAndUnread)
-                  .filter(entry -> !entry.isSound()))
-          .map(Entry::node)
-          .filter(nodes::contains)
-          .forEach(first::add);
-    }
-    for (Node node : Stream.concat(first.stream(), nodes.stream()).distinct().toList()) {
-      boolean passesOldNodes =
-          first.contains(node)
-              && inventory.take(node.dc()).stream()
-                  .anyMatch(entry -> entry.node().equals(node) && isOldAndUnread(entry));
-      Entry before = awaitSound(node, false, passesOldNodes);
-      if (isControl(node) && !first.contains(node)) {
-        requireNone(
-            oldListNodes(node.dc()), "Install this release on their machines, and run this again");
-      }
+    requireNoneTooOld();
+    for (Node node : nodes) {
+      Entry before = awaitSound(node, false);
       if (before.copies().serving() > 0 && !withServingLists) {
         System.out.printf(
             "%s is skipped: it has the only copy of %d shards, whose reads would fail. --with-list restarts it anyway.%n",
@@ -84,55 +53,24 @@ final class RollingRestart {
       } else if (before.health() == Probe.Health.SILENT) {
         System.out.println(node.name() + " is skipped: it is stopped and holds nothing.");
       } else {
-        restart(node, before.pid(), passesOldNodes);
+        restart(node, before.pid());
       }
     }
   }
 
-  private List<Entry> oldListNodes(Dc dc) throws InterruptedException {
-    return inventory.take(dc).stream()
-        .filter(entry -> entry.node().roles().contains(Role.LIST) && isOld(entry.release()))
-        .toList();
-  }
-
-  /** A silent node has no release, and starts on whichever is installed. */
-  private static boolean isOld(String release) {
-    return Stream.of(release, Release.NAME).allMatch(name -> name.matches("\\d+(\\.\\d+)*"))
-        && Version.parse(release).compareTo(Version.parse(Release.NAME)) < 0;
-  }
-
-  /**
-   * The upgrade of such a node costs no read, and may be what other old nodes wait for. So it does
-   * not wait for those.
-   */
-  private static boolean isOldAndUnread(Entry entry) {
-    List<Role> roles = entry.node().roles();
-    return isOld(entry.release())
-        && !roles.contains(Role.LOG)
-        && !roles.contains(Role.CONTROL)
-        && (roles.contains(Role.LIST)
-            ? entry.copies().serving() == 0
-            : roles.contains(Role.ROW) && entry.copies().live() == 0);
-  }
-
-  private static boolean isControl(Node node) {
-    return node.roles().contains(Role.CONTROL);
-  }
-
-  private static void requireNone(List<Entry> oldListNodes, String remedy) {
-    if (!oldListNodes.isEmpty()) {
-      throw Failure.failed(
-          "these list nodes must run release %s before control does, or they can run out of memory: %s. %s"
-              .formatted(
-                  Release.NAME,
-                  oldListNodes.stream()
-                      .map(entry -> entry.node().name() + " (" + entry.release() + ")")
-                      .collect(Collectors.joining(", ")),
-                  remedy));
+  /** A node that came back on this release would be cut off from those, and could not go back. */
+  private void requireNoneTooOld() {
+    List<Node> all = inventory.layout().config().nodes();
+    for (Entry entry : Inventory.atOnce(all, inventory::ask)) {
+      if (ClusterVersion.isTooOld(entry.release())) {
+        throw Failure.failed(
+            "%s runs release %s, so nothing was restarted. Upgrade to %s first, or stop all nodes: see docs/upgrading.md"
+                .formatted(entry.node().name(), entry.release(), ClusterVersion.OLDEST.release()));
+      }
     }
   }
 
-  private void restart(Node node, long pid, boolean passesOldNodes)
+  private void restart(Node node, long pid)
       throws IOException, InterruptedException {
     inventory
         .whyNoStart(node)
@@ -146,7 +84,7 @@ final class RollingRestart {
       throw Failure.failed(node.name() + " has not stopped");
     }
     starter.start(node);
-    awaitSound(node, true, passesOldNodes);
+    awaitSound(node, true);
     System.out.printf(
         Locale.ROOT, "%s is back after %.1f s.%n", node.name(), (System.nanoTime() - start) / 1e9);
   }
@@ -159,7 +97,7 @@ final class RollingRestart {
     return isBack ? !entry.isSound() : entry.isNeeded() && entry.pid() == 0;
   }
 
-  private Entry awaitSound(Node node, boolean isBack, boolean passesOldNodes)
+  private Entry awaitSound(Node node, boolean isBack)
       throws InterruptedException {
     Deadline deadline = Deadline.after(patience);
     try (ProgressLine progress = new ProgressLine()) {
@@ -177,9 +115,6 @@ final class RollingRestart {
                                 || inventory.isNeeded(entry)
                                 || (isBack && entry.node().equals(node)))
                         .filter(entry -> holdsUp(entry, node, isBack))
-                        .filter(entry ->
-                            !(passesOldNodes && isOld(entry.release()))
-                                || entry.node().equals(node))
                         .map(entry -> entry.node().name()),
                     Stream.ofNullable(noStatus)
                         .map(why -> "the gateways' status (" + why.getMessage() + ")"))

@@ -1,5 +1,6 @@
 package feedshift.cli.node;
 
+import feedshift.core.config.ClusterVersion;
 import feedshift.cli.cluster.Target;
 import feedshift.cli.console.Failure;
 import feedshift.consensus.RaftGroups;
@@ -105,6 +106,8 @@ public final class NodeCommand implements Callable<Integer> {
         node.port(),
         ProcessHandle.current().pid(),
         Release.NAME);
+    // The host listens at once, and must turn no peer away before the roster has been read.
+    layout.startAt(ClusterVersion.OLDEST);
     RealHost host = RealHost.endingBy(output::closeAndHalt, layout, number);
     if (flags.newCluster && FolderLabel.isNew(host.disk())) {
       requireFounders(config, node.dc());

@@ -1,5 +1,6 @@
 package feedshift.core.fence;
 
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Machines;
 import feedshift.core.config.Revocations;
@@ -18,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param generation the highest that it has followed
  * @param seats by node, the machine on which it was last met, or else first listed
  * @param tokens those of every file that it has followed
- * @param dropped those of them that a later file lacked without naming them as removed. That may
- *     have been a hand edit or another line of edits, so one node's word does not end them
- *     elsewhere, and a file of a higher generation may bring them back
+ * @param dropped those of them that a later file lacked without naming them as removed. That file
+ *     may be a stray copy, so they are revoked for good only once two control nodes have dropped them
  * @param onlyListed the nodes whose machine this disk knows only from its first file
+ * @param version the number of the {@link ClusterVersion} that the cluster has recorded
  */
 public record Roster(
     String cluster,
@@ -30,18 +31,18 @@ public record Roster(
     List<Token> tokens,
     List<Token> dropped,
     Revocations revocations,
-    List<Integer> onlyListed) {
+    List<Integer> onlyListed, int version) {
   /** The {@link Machines#idOf} a node's machine. */
   public record Seat(long machine) {}
 
   static Roster empty(String cluster) {
-    return new Roster(cluster, 0, List.of(), List.of(), List.of(), Revocations.NONE, List.of());
+    return new Roster(cluster, 0, List.of(), List.of(), List.of(), Revocations.NONE, List.of(), 0);
   }
 
   /** Before it follows its first file, which has so many nodes. */
   Roster onlyListing(int nodes) {
     List<Integer> all = IntStream.range(0, nodes).boxed().toList();
-    return new Roster(cluster, generation, seats, tokens, dropped, revocations, all);
+    return new Roster(cluster, generation, seats, tokens, dropped, revocations, all, version);
   }
 
   /** All that this node must refuse. */
@@ -59,7 +60,7 @@ public record Roster(
         union(tokens, news),
         union(dropped, news),
         revocations,
-        onlyListed);
+        onlyListed, version);
   }
 
   /** How a file shows that it is older than one that the cluster has had, or null. */
@@ -143,7 +144,12 @@ public record Roster(
   }
 
   Roster with(Revocations next) {
-    return new Roster(cluster, generation, seats, tokens, dropped, next, onlyListed);
+    return new Roster(cluster, generation, seats, tokens, dropped, next, onlyListed, version);
+  }
+
+  Roster with(ClusterVersion recorded) {
+    int highest = Math.max(version, recorded.number());
+    return new Roster(cluster, generation, seats, tokens, dropped, revocations, onlyListed, highest);
   }
 
   private long machineOf(int node) {
@@ -159,7 +165,7 @@ public record Roster(
       next.set(node, new Seat(machine));
       unmet = onlyListed.stream().filter(other -> other != node).toList();
     }
-    return new Roster(cluster, generation, List.copyOf(next), tokens, dropped, revocations, unmet);
+    return new Roster(cluster, generation, List.copyOf(next), tokens, dropped, revocations, unmet, version);
   }
 
   private Roster withTokensOf(ClusterConfig file) {
@@ -174,7 +180,7 @@ public record Roster(
         known,
         known.stream().filter(token -> !token.isIn(file)).toList(),
         revocations,
-        onlyListed);
+        onlyListed, version);
   }
 
   private static List<Token> union(List<Token> some, List<Token> more) {

@@ -17,9 +17,9 @@ import java.util.stream.Stream;
  * survivor calls the other side's nodes in turn, and each of those passes the word on.
  */
 public final class AbandonmentNotices {
-  /** The survivor's state, across the link. Releases up to 0.9.1 ignore both calls. */
+  /** The survivor's state, across the link. A side that has missed an upgrade must stop too. */
   private static final Method<DcState, Method.None> ABANDONED =
-      Method.of(213, "abandoned", DcState.class, Method.None.class);
+      Method.of(213, "abandoned", DcState.class, Method.None.class).forAnyRelease();
 
   /** The same, on its way to the gateways. */
   static final Method<DcState, Method.None> PASSED_ON =

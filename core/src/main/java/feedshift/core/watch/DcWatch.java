@@ -1,5 +1,6 @@
 package feedshift.core.watch;
 
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.api.DcApi;
 import feedshift.core.api.DcState;
 import feedshift.core.api.Eras;
@@ -212,6 +213,10 @@ public final class DcWatch {
       return;
     }
 
+    if (heard.clusterVersion() != null) {
+      // Before the state, so that a new cluster's node has the newest version once it serves.
+      layout.raiseVersion(ClusterVersion.of(heard.clusterVersion().number()));
+    }
     doubtfulAnswers = 0;
     served = heard.isServing() ? heard : served;
     state = heard;

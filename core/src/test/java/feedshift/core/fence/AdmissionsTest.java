@@ -18,7 +18,7 @@ class AdmissionsTest {
         node,
         admissions.nextGreeting(),
         new NodeApi.Greeted(
-            process, true, isRecorded, false, Revocations.NONE, 0, List.of(), false));
+            process, true, isRecorded, false, Revocations.NONE, 0, List.of(), false, 0));
   }
 
   @Test

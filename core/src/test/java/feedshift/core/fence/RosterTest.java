@@ -87,7 +87,7 @@ class RosterTest {
   }
 
   @Test
-  void aTokenRemovedByHandStaysOutUnlessTheGenerationIsRaisedWithIt() {
+  void aTokenThatOnlyThisNodeHasDroppedStaysOutUnlessTheGenerationIsRaisedWithIt() {
     Roster roster = after(WITH_ANN, PLAIN);
 
     assertThat(roster.whyOlder(WITH_ANN)).contains("the token ann");

@@ -1,5 +1,7 @@
 package feedshift.gateway.admin;
 
+import feedshift.core.api.VersionApi;
+import feedshift.core.api.DcState;
 import feedshift.core.api.CommandOrder;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ControlApi.Action;
@@ -271,6 +273,7 @@ public final class MigrationEndpoint {
     if (node.hasAbandonedPeer()) {
       json.name("abandoned").string(node.dc().other().toString());
     }
+    writeClusterVersion(json);
     json.name("version").number(status.version());
     json.name(LAST_COMMAND).number(CommandOrder.lastIn(status.audit()));
     json.name("age_ms").number((node.host().nanoTime() - seen.atNanos()) / 1_000_000);
@@ -290,6 +293,14 @@ public final class MigrationEndpoint {
     json.endObject().name("audit").beginArray();
     status.audit().forEach(entry -> AuditEndpoint.write(json, entry));
     return Response.json(code, json.endArray().endObject());
+  }
+
+  private void writeClusterVersion(JsonOut json) {
+    DcState state = node.dcState();
+    VersionApi.Recorded told = state == null ? null : state.clusterVersion();
+    json.name("cluster_version").beginObject();
+    json.name("recorded").string(node.layout().version().release());
+    json.name("detail").string(told == null ? "" : told.detail()).endObject();
   }
 
   private void writeListStore(JsonOut json, Status status) {

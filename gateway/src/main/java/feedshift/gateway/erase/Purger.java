@@ -1,5 +1,7 @@
 package feedshift.gateway.erase;
 
+import feedshift.gateway.status.StatusBoard;
+import feedshift.core.api.RetiredStores;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.Cut;
 import feedshift.core.api.DcState;
@@ -40,6 +42,7 @@ public final class Purger {
   private static final Duration GRACE = Duration.ofMinutes(30);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration STALE_STATUS = Duration.ofSeconds(3);
   private static final int ORDER_ATTEMPTS = 8;
 
   /** Positions that both data centers showed while a cut was visible here. */
@@ -79,12 +82,20 @@ public final class Purger {
                 CompletableFuture.completedFuture(
                     new ErasureApi.GatewayReport(
                         node.exportedCuts().oldest(),
-                        RetiredStores.knownTo(node),
+                        retiredStores(),
                         /* readsShortTexts= */ true)));
     int rank = Arrays.binarySearch(layout.nodes(node.dc(), Role.GATEWAY), node.host().node());
     loop.execute(() ->
         loop.schedule(
             STAGGER.multipliedBy(Math.max(0, rank)), () -> loop.every(ROUTINE, this::round)));
+  }
+
+  /** It names none unless control has answered lately. */
+  private int[] retiredStores() {
+    StatusBoard.Seen seen = node.status().latest();
+    return seen == null || node.host().nanoTime() - seen.atNanos() > STALE_STATUS.toNanos()
+        ? new int[0]
+        : RetiredStores.in(seen.status(), layout, node.dc());
   }
 
   String obstacle() {

@@ -1,5 +1,6 @@
 package feedshift.host.client;
 
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Layout;
 import feedshift.host.net.Transport;
 import feedshift.host.os.Threads;
@@ -19,7 +20,7 @@ public final class ToolClient implements AutoCloseable {
   private final NettyLoop loop;
 
   public ToolClient(Layout layout) {
-    transport = new Transport(layout, Transport.TOOL, new Threads(ended::complete));
+    transport = new Transport(layout, Transport.TOOL, new Threads(ended::complete), ClusterVersion.NEWEST, own -> new NettyLoop(own, "releases"));
     loop = new NettyLoop(transport, "tool");
   }
 

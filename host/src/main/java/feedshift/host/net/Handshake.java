@@ -1,5 +1,6 @@
 package feedshift.host.net;
 
+import feedshift.core.config.ClusterVersion;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Codec;
@@ -17,11 +18,10 @@ import javax.crypto.spec.SecretKeySpec;
  * secret. The caller proves it first, so a stranger gets nothing to test guesses against.
  *
  * <p>The server offers its newest version of the protocol at the end of its nonce, where the proofs
- * cover it. The caller's frame has the version of the connection.
+ * cover it. The caller's frame has the version of the connection, which is the newest that both have.
+ * Versions are {@link ClusterVersion}s.
  */
 public final class Handshake {
-  static final int VERSION = 2;
-
   /** The server's frames have this mark, so that every release can read an objection. */
   private static final int SERVER_MARK = 1;
 
@@ -41,6 +41,9 @@ public final class Handshake {
    */
   public record Caller(int from, long machine, int to, long loop, String shape, byte[] nonce) {}
 
+  /** A caller that knows the secret, and the version of its connection. */
+  public record Proven(Caller caller, ClusterVersion version) {}
+
   private record Hello(Caller caller, byte[] proof) {}
 
   private record Verdict(String objection, byte[] proof) {}
@@ -52,8 +55,10 @@ public final class Handshake {
 
   private final SecureRandom random = new SecureRandom();
   private final SecretKeySpec key;
+  private final ClusterVersion newest;
 
-  Handshake(String secret) {
+  Handshake(String secret, ClusterVersion newest) {
+    this.newest = newest;
     key = new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), HMAC);
   }
 
@@ -69,7 +74,7 @@ public final class Handshake {
 
   public Challenge newChallenge() {
     byte[] nonce = Arrays.copyOf(newNonce(), NONCE_BYTES + 1);
-    nonce[NONCE_BYTES] = VERSION;
+    nonce[NONCE_BYTES] = (byte) newest.number();
     return new Challenge(nonce);
   }
 
@@ -78,27 +83,37 @@ public final class Handshake {
   }
 
   public static Challenge readChallenge(ByteReader in) {
-    readMark(in, SERVER_MARK);
+    readMark(in, SERVER_MARK, SERVER_MARK);
     return CHALLENGE.read(in);
   }
 
+  /** The version of the connection to a server that has sent this. */
+  public ClusterVersion versionFor(Challenge challenge) {
+    byte[] nonce = challenge.nonce();
+    int offered = nonce.length > NONCE_BYTES ? nonce[NONCE_BYTES] : 0;
+    return ClusterVersion.of(Math.min(offered, newest.number()));
+  }
+
   public ByteWriter hello(Challenge challenge, Caller caller) {
-    return frame(VERSION, HELLO, new Hello(caller, proof(Side.CALLER, challenge, caller)));
+    Proven self = new Proven(caller, versionFor(challenge));
+    return frame(
+        self.version().number(), HELLO, new Hello(caller, proof(Side.CALLER, challenge, self)));
   }
 
   /** Throws {@link DamagedData} with the objection, unless the caller is proven. */
-  public Caller checkHello(Challenge challenge, int self, ByteReader in) {
-    readMark(in, VERSION);
+  public Proven checkHello(Challenge challenge, int self, ByteReader in) {
+    int version = readMark(in, ClusterVersion.OLDEST.number(), newest.number());
     Hello hello = HELLO.read(in);
-    checkProof(hello.proof(), Side.CALLER, challenge, hello.caller());
+    Proven proven = new Proven(hello.caller(), ClusterVersion.of(version));
+    checkProof(hello.proof(), Side.CALLER, challenge, proven);
     if (hello.caller().to() != self) {
       throw new DamagedData(
           "the address of node " + hello.caller().to() + " leads to node " + self);
     }
-    return hello.caller();
+    return proven;
   }
 
-  public ByteWriter welcome(Challenge challenge, Caller caller) {
+  public ByteWriter welcome(Challenge challenge, Proven caller) {
     return frame(SERVER_MARK, VERDICT, new Verdict("", proof(Side.SERVER, challenge, caller)));
   }
 
@@ -107,24 +122,24 @@ public final class Handshake {
   }
 
   public void checkVerdict(Challenge challenge, Caller caller, ByteReader in) {
-    readMark(in, SERVER_MARK);
+    readMark(in, SERVER_MARK, SERVER_MARK);
     Verdict verdict = VERDICT.read(in);
     if (!verdict.objection().isEmpty()) {
       throw new DamagedData(verdict.objection().replaceAll("\\P{Print}", "?"));
     }
-    checkProof(verdict.proof(), Side.SERVER, challenge, caller);
+    checkProof(verdict.proof(), Side.SERVER, challenge, new Proven(caller, versionFor(challenge)));
   }
 
-  private void checkProof(byte[] given, Side side, Challenge challenge, Caller caller) {
+  private void checkProof(byte[] given, Side side, Challenge challenge, Proven caller) {
     if (!MessageDigest.isEqual(given, proof(side, challenge, caller))) {
       throw new DamagedData("the two ends have different cluster secrets");
     }
   }
 
-  private byte[] proof(Side side, Challenge challenge, Caller caller) {
+  private byte[] proof(Side side, Challenge challenge, Proven caller) {
     ByteWriter signed =
-        new ByteWriter().putByte(side.ordinal()).putInt(VERSION).putSized(challenge.nonce());
-    CALLER.write(caller, signed);
+        new ByteWriter().putByte(side.ordinal()).putInt(caller.version().number()).putSized(challenge.nonce());
+    CALLER.write(caller.caller(), signed);
     try {
       Mac mac = Mac.getInstance(HMAC);
       mac.init(key);
@@ -140,13 +155,14 @@ public final class Handshake {
     return out;
   }
 
-  private static void readMark(ByteReader in, int expected) {
+  private static int readMark(ByteReader in, int least, int most) {
     if (in.getInt() != MAGIC) {
       throw new DamagedData("the other end is not a Feedshift node");
     }
     int version = in.getInt();
-    if (version != expected) {
-      throw new DamagedData("protocol versions " + version + " and " + VERSION + " do not mix");
+    if (version < least || version > most) {
+      throw new DamagedData("protocol versions " + version + " and " + ClusterVersion.NEWEST.number() + " do not mix");
     }
+    return version;
   }
 }

@@ -1,5 +1,8 @@
 package feedshift.host.net;
 
+import feedshift.runtime.Loop;
+import java.util.function.Function;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Layout;
 import feedshift.host.os.Threads;
@@ -21,18 +24,24 @@ public final class Transport implements AutoCloseable {
   private final long ownMachine;
   private final Threads threads;
   private final Handshake handshake;
+  private final PeerReleases releases;
   private final Encryption encryption;
   private final Traffic traffic = new Traffic();
   private final ThreadPoolExecutor chores;
   private final ThreadPoolExecutor lookUpThreads;
   private final Names names;
 
-  public Transport(Layout layout, int self, Threads threads) {
+  /**
+   * @param newest the version of this process's release
+   * @param newLoop makes a loop of this transport
+   */
+  public Transport(Layout layout, int self, Threads threads, ClusterVersion newest, Function<Transport, Loop> newLoop) {
     this.layout = layout;
     this.self = self;
     this.threads = threads;
     ownMachine = self == TOOL ? 0 : layout.machineOf(self);
-    handshake = new Handshake(layout.config().secret());
+    handshake = new Handshake(layout.config().secret(), newest);
+    releases = new PeerReleases(layout, () -> newLoop.apply(this));
     encryption = new Encryption(layout.config(), self != TOOL && layout.node(self).servesHttps());
     chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
     lookUpThreads = threads.growingPool("look-up");
@@ -53,6 +62,10 @@ public final class Transport implements AutoCloseable {
 
   public Handshake handshake() {
     return handshake;
+  }
+
+  public PeerReleases releases() {
+    return releases;
   }
 
   public Encryption encryption() {

@@ -1,5 +1,6 @@
 package feedshift.host.net;
 
+import feedshift.core.config.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,16 +82,16 @@ class FramingTest {
     byte[] challenge = Handshake.challenge(new Handshake.Challenge(new byte[16])).toArray();
     Bytes.setInt(challenge, Integer.BYTES, 99);
     assertThatThrownBy(() -> Handshake.readChallenge(new ByteReader(challenge)))
-        .hasMessage("protocol versions 99 and " + Handshake.VERSION + " do not mix");
+        .hasMessage("protocol versions 99 and " + ClusterVersion.NEWEST.number() + " do not mix");
   }
 
   @Test
   void aProofHoldsOnlyUnchangedAndForItsOwnChallenge() {
-    Handshake handshake = new Handshake("secret");
+    Handshake handshake = new Handshake("secret", ClusterVersion.NEWEST);
     var challenge = handshake.newChallenge();
     var caller = new Handshake.Caller(1, 0, 2, 3, "", handshake.newNonce());
     byte[] hello = handshake.hello(challenge, caller).toArray();
-    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).from()).isEqualTo(1);
+    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).caller().from()).isEqualTo(1);
 
     var later = handshake.newChallenge();
     assertThatThrownBy(() -> handshake.checkHello(later, 2, new ByteReader(hello)))
@@ -101,9 +102,9 @@ class FramingTest {
       assertThatThrownBy(() -> handshake.checkHello(challenge, 2, new ByteReader(changed)))
           .isInstanceOf(DamagedData.class);
     }
-    var proven = caller;
-    byte[] forged = new Handshake("guess").welcome(challenge, proven).toArray();
-    assertThatThrownBy(() -> handshake.checkVerdict(challenge, proven, new ByteReader(forged)))
+    var proven = new Handshake.Proven(caller, ClusterVersion.NEWEST);
+    byte[] forged = new Handshake("guess", ClusterVersion.NEWEST).welcome(challenge, proven).toArray();
+    assertThatThrownBy(() -> handshake.checkVerdict(challenge, caller, new ByteReader(forged)))
         .isInstanceOf(DamagedData.class);
   }
 }

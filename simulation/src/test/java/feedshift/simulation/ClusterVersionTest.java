@@ -43,7 +43,8 @@ class ClusterVersionTest {
     goBackToBeforeTheRecord(old);
 
     assertWaitsFor(old);
-    cluster.restart(old);
+    cluster.kill(old);
+    cluster.start(old);
     assertRecordedSoon();
   }
 

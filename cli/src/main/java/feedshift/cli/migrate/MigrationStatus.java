@@ -228,6 +228,12 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     if (limit < 100) {
       out.append("  an operator has limited the pace of backfills to %d%%%n".formatted(limit));
     }
+    JsonNode version = json.path("cluster_version");
+    if (!version.path("detail").asString("").isEmpty()) {
+      out.append(
+          Gateways.printable("  the cluster has version %s, and %s"
+              .formatted(version.path("recorded").asString(), version.path("detail").asString()))).append('\n');
+    }
     if (isStale()) {
       out.append(
           "  this is %d s OLD, since control does not answer%n"

@@ -22,13 +22,15 @@ public final class PeerReleases {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final Layout layout;
+  private final ClusterVersion own;
   private final Supplier<Loop> newLoop;
   private @Nullable Loop loop;
 
   /** By node. All connections that open meanwhile share one question. */
   private final Map<Integer, CompletableFuture<String>> questions = new HashMap<>();
 
-  PeerReleases(Layout layout, Supplier<Loop> newLoop) {
+  PeerReleases(Layout layout, ClusterVersion own, Supplier<Loop> newLoop) {
+    this.own = own;
     this.layout = layout;
     this.newLoop = newLoop;
   }
@@ -44,12 +46,13 @@ public final class PeerReleases {
 
   /** Gives the reason why a new connection must not be used, or an empty text. */
   public CompletableFuture<String> objectionTo(int node, ClusterVersion spoken) {
+    if (spoken == own) {
+      return CompletableFuture.completedFuture("");
+    }
     if (node == Transport.TOOL) {
       return CompletableFuture.completedFuture(
-          spoken == ClusterVersion.NEWEST
-              ? ""
-              : "this command is older than the node: use that of release %s or later"
-                  .formatted(ClusterVersion.NEWEST.release()));
+          "this command is older than the node: use that of release %s or later"
+              .formatted(own.release()));
     }
     String why = whyShutOut(node, spoken);
     if (why != null || spoken != ClusterVersion.V0_9_3) {

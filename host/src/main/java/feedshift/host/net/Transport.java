@@ -41,7 +41,7 @@ public final class Transport implements AutoCloseable {
     this.threads = threads;
     ownMachine = self == TOOL ? 0 : layout.machineOf(self);
     handshake = new Handshake(layout.config().secret(), newest);
-    releases = new PeerReleases(layout, () -> newLoop.apply(this));
+    releases = new PeerReleases(layout, newest, () -> newLoop.apply(this));
     encryption = new Encryption(layout.config(), self != TOOL && layout.node(self).servesHttps());
     chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
     lookUpThreads = threads.growingPool("look-up");

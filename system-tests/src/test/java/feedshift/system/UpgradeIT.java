@@ -1,5 +1,6 @@
 package feedshift.system;
 
+import java.util.stream.Collectors;
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -29,12 +30,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Takes clusters of earlier releases through the changelog's upgrades, step by step. */
+/** Takes clusters of earlier releases through the upgrades of docs/upgrading.md, step by step. */
 @Order(SharedCluster.FIRST)
 @Execution(ExecutionMode.CONCURRENT)
 class UpgradeIT {
-  /** Release 0.2.0, which needs every step. Release 0.3.0 is 2b930da. */
-  private static final String FROM = System.getProperty("upgrade.from", "521e8fc");
+  private static final String RELEASE_0_9_3 = "6846099f";
 
   private static final String VERSION = System.getProperty("feedshift.version");
   private static final String ARCHIVE = "feedshift-" + VERSION + ".tar.gz";
@@ -42,93 +42,90 @@ class UpgradeIT {
 
   @TempDir Path dir;
 
-  /** The signatures of the requests that the archive gets. */
-  private final Queue<String> signatures = new ConcurrentLinkedQueue<>();
-
   @Test
-  void theStepsLeaveEveryNodeOnThisReleaseAndNoKeyInAClientFile()
+  void theLastReleaseIsUpgradedNodeByNodeUnderTraffic()
       throws IOException, GeneralSecurityException {
-    Path launcher = install(FROM);
-    HttpServer bucket = startBucket();
-    try (Deployment cluster = new Deployment(dir, launcher)) {
-      setKeys(cluster, bucket, "old");
-      cluster
-          .command(
-              "tokens",
-              "add",
-              "backup",
-              "--scope",
-              "read",
-              "--client-file",
-              dir.resolve("backup.json"))
-          .succeeded();
+    try (Deployment cluster = new Deployment(dir, install(RELEASE_0_9_3))) {
+      assertAllRun(cluster, "0.9.3");
       Town town = new Town();
       town.writeAndCheck(cluster.gateway());
+      String oldSession = cluster.gateway().save(editedLongPosts()).session();
+      cluster.command("views", "enable", "graph", "--wait").succeeded();
       cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
 
-      Shell.feedshift("nodes", "restart", "--timeout", 60, "--config", dir.resolve("cluster.json"))
-          .failed(1, "list nodes must run release " + VERSION, "Nothing was restarted");
-      for (String step : steps("0.2.0 or 0.3.0")) {
-        if (step.contains("Make new keys")) {
-          setKeys(cluster, bucket, "new");
-        } else if (step.contains("Revoke the old")) {
-          signatures.clear();
+      try (SteadyApp app = new SteadyApp(cluster.gateways())) {
+        for (String step : steps("From 0.9.3, one node at a time")) {
+          int savedBefore = app.saved();
+          take(cluster, step);
+          town.writeAndCheck(cluster.gateway());
+          town.check(cluster.gateway().withSession(oldSession));
+          if (step.contains("--dc west")) {
+            assertThat(app.saved()).isGreaterThan(savedBefore);
+            eventually(() -> assertThat(status(cluster)).contains("all nodes of the east"));
+          }
         }
-        take(cluster, step);
       }
 
-      assertAllRun(cluster, VERSION);
-      assertThat(dir.resolve("backup.json")).content().doesNotContain("-secret", "-key");
-      eventually(() -> assertThat(signatures).isNotEmpty());
-      assertThat(signatures).allMatch(signature -> signature.contains("new-key"));
-      town.writeAndCheck(cluster.gateway());
-      cluster.command("migrate", "start", "--wait").succeeded();
-      town.check(cluster.gateway());
-    } finally {
-      bucket.stop(0);
+      assertIsUpgraded(cluster, town);
+      assertTheOldReleaseIsShutOut(cluster);
     }
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({
-    "0.4.0, 199fe28",
-    "0.5.0, 7803ca8",
-    "0.6.0, 1adee28",
-    "0.6.1, 8ff1d4c",
-    "0.7.0, 98af50c",
-    "0.8.0, 5f4dd7e",
-    "0.9.0, 18468e4",
-    "0.9.1, f287ec3",
-    "0.9.2, f269552"
-  })
-  void aClusterOfARecentReleaseServesAfterEveryStep(String release, String commit)
+  @CsvSource({"0.2.0, 521e8fc", "0.9.0, 18468e4a"})
+  void anOlderReleaseIsUpgradedWithAllNodesStopped(String release, String commit)
       throws IOException, GeneralSecurityException {
     try (Deployment cluster = new Deployment(dir, install(commit))) {
-      assertAllRun(cluster, release);
       Town town = new Town();
       town.writeAndCheck(cluster.gateway());
       String oldSession = cluster.gateway().save(editedLongPosts()).session();
       cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
-      boolean knowsWatchTokens = release.compareTo("0.7.0") >= 0;
-      if (!knowsWatchTokens) {
-        Shell.feedshift(
-                "tokens", "add", "eyes", "--scope=watch", "--config", dir.resolve("cluster.json"))
-            .failed(1, "runs release " + release, "Upgrade every node first");
+      Shell.feedshift("nodes", "restart", "--config", dir.resolve("cluster.json"))
+          .failed(1, "runs release " + release, "nothing was restarted");
+
+      for (String step : steps("From any release, with all nodes stopped")) {
+        if (step.contains("systemctl stop")) {
+          cluster.stopAll();
+        } else if (step.contains("systemctl start")) {
+          cluster.supervise();
+          cluster.awaitReady();
+        } else {
+          run(step).succeeded();
+        }
       }
-      for (String step : steps("0.4.0 or 0.5.0")) {
-        take(cluster, step);
-        town.writeAndCheck(cluster.gateway());
-        town.check(cluster.gateway().withSession(oldSession));
-      }
-      assertAllRun(cluster, VERSION);
-      cluster.command("tokens", "add", "eyes", "--scope=watch").succeeded();
-      // The row copies are those that the old release wrote, and the list copy is new.
-      cluster.command("migrate", "verify", "--shards", "0", "--wait").succeeded();
-      cluster.command("migrate", "start", "--wait").succeeded();
-      town.check(cluster.gateway());
-      cluster.command("migrate", "rollback", "--wait").succeeded();
-      town.check(cluster.gateway());
+
+      town.check(cluster.gateway().withSession(oldSession));
+      assertIsUpgraded(cluster, town);
     }
+  }
+
+  private static void assertIsUpgraded(Deployment cluster, Town town) throws IOException {
+    assertAllRun(cluster, VERSION);
+    Gateway admin = cluster.gateway().withToken(cluster.token("admin_token"));
+    eventually(() ->
+        assertThat(admin.read("/v1/admin/migration").ok().at("/cluster_version/recorded").asString())
+            .isEqualTo("0.10.0"));
+    town.writeAndCheck(cluster.gateway());
+    // The row copies are those that the old release wrote, and the list copy is new.
+    cluster.command("migrate", "verify", "--shards", "0", "--wait").succeeded();
+    cluster.command("migrate", "start", "--wait").succeeded();
+    town.check(cluster.gateway());
+    cluster.command("migrate", "rollback", "--wait").succeeded();
+    town.check(cluster.gateway());
+  }
+
+  /** An empty data folder has no label that would stop it. */
+  private void assertTheOldReleaseIsShutOut(Deployment cluster) throws IOException {
+    cluster.kill("west4");
+    Files.move(cluster.dataDir("west4"), dir.resolve("lost"));
+    Files.delete(dir.resolve("opt/feedshift"));
+    Files.createSymbolicLink(dir.resolve("opt/feedshift"), build(RELEASE_0_9_3));
+    cluster.start("west4");
+    eventually(() -> assertThat(cluster.logs()).contains("west4 runs an older release"));
+  }
+
+  private static String status(Deployment cluster) {
+    return cluster.command("migrate", "status").succeeded().out();
   }
 
   @AfterEach
@@ -160,32 +157,18 @@ class UpgradeIT {
         .allMatch(line -> line.contains(" " + release + " ") && line.contains(" ready"));
   }
 
-  /** An earlier release's steps are taken with this release's archive, as the changelog says. */
-  private static List<String> steps(String from) throws IOException {
-    String upgrade =
-        Files.readString(Shell.ROOT.resolve("CHANGELOG.md"))
-            .split("\n### Upgrading from " + from + "\n", -1)[1]
-            .split("\n##", -1)[0]
-            .replaceAll("feedshift-\\d+\\.\\d+\\.\\d+", "feedshift-" + VERSION);
-    return List.of(upgrade.split("\n\\d+\\. ", -1));
+  /** The numbered steps under a heading. */
+  private static List<String> steps(String heading) throws IOException {
+    String section =
+        Files.readString(Shell.ROOT.resolve("docs/upgrading.md"))
+            .split("\n## " + heading + "\n", -1)[1]
+            .split("\n##", -1)[0];
+    return Stream.of(section.split("\n\\d+\\. ", -1)).skip(1).toList();
   }
 
+  /** Takes a step while the nodes that stop are started again. */
   private void take(Deployment cluster, String step) throws IOException {
-    for (Matcher commands = COMMANDS.matcher(step); commands.find(); ) {
-      run(cluster, commands.group(1));
-    }
-  }
-
-  private void run(Deployment cluster, String commands) throws IOException {
-    Path opt = dir.resolve("opt");
-    String script =
-        "set -euo pipefail; PATH=/opt/feedshift/bin:$PATH\n%s"
-            .formatted(commands)
-            .replace("/opt", opt.toString())
-            .replace("nodes restart", "nodes restart --timeout 60");
-    var ended =
-        CompletableFuture.supplyAsync(
-            () -> Shell.run(new ProcessBuilder("bash", "-c", script).directory(dir.toFile())));
+    var ended = CompletableFuture.supplyAsync(() -> run(step));
     while (!ended.isDone()) {
       cluster.supervise();
       LockSupport.parkNanos(50_000_000);
@@ -194,49 +177,25 @@ class UpgradeIT {
     assertThat(result.exit()).as("%s%n%s", result, cluster.logs()).isZero();
   }
 
-  /** It refuses everything, which a log that fits its disk can bear. */
-  private HttpServer startBucket() throws IOException {
-    HttpServer bucket =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    bucket.createContext(
-        "/",
-        exchange -> {
-          signatures.add(exchange.getRequestHeaders().getFirst("Authorization"));
-          exchange.sendResponseHeaders(403, -1);
-          exchange.close();
-        });
-    bucket.start();
-    return bucket;
-  }
-
-  private static void setKeys(Deployment cluster, HttpServer bucket, String age)
-      throws IOException {
-    cluster.editFile(file ->
-        file.putObject("archive")
-            .putObject("east")
-            .put("local_mb", 1000)
-            .put("endpoint", "http://" + Deployment.HOST + ":" + bucket.getAddress().getPort())
-            .put("region", "here")
-            .put("bucket", "log")
-            .put("access_key", age + "-key")
-            .put("secret_key", age + "-secret"));
+  /** Runs a step's commands. */
+  private Shell.Result run(String step) {
+    String commands =
+        COMMANDS.matcher(step).results().map(block -> block.group(1)).collect(Collectors.joining());
+    String script =
+        "set -euo pipefail; PATH=/opt/feedshift/bin:$PATH\n%s"
+            .formatted(commands)
+            .replace("/opt", dir.resolve("opt").toString())
+            .replace("nodes restart", "nodes restart --timeout 60");
+    return Shell.run(new ProcessBuilder("bash", "-c", script).directory(dir.toFile()));
   }
 
   /** The unpacked release of a commit. It is built once, and kept. */
-  private static Path build(String commit) throws IOException {
+  private static Path build(String commit) {
     Shell.onPath("git");
     assumeTrue(
         Shell.run("git", "-C", Shell.ROOT, "cat-file", "-e", commit).exit() == 0,
         "this checkout lacks commit " + commit);
-    Path sources = Files.createDirectories(Shell.ROOT.resolve(".build/releases/" + commit));
-    Shell.run(
-            "bash",
-            "-c",
-            "set -o pipefail; git -C \"$0\" archive \"$1\" | tar -x -C \"$2\" && \"$2/bin/feedshift\" --version",
-            Shell.ROOT,
-            commit,
-            sources)
-        .succeeded();
-    return sources.resolve("cli/target/feedshift");
+    return Path.of(
+        Shell.run(Shell.ROOT.resolve("system-tests/build-release"), commit).succeeded().out().strip());
   }
 }

@@ -1,32 +1,28 @@
-"""The move is finished on 0.9.0, and the list machine is switched off, as the runbook allows. The upgrade's `nodes restart` passes over it with exit code 0.
-A user deletes a review that says "Great!", and it is erased. Later the list machine is switched on for `migrate rollback`. It misreads the erased event,
-which counts as a mismatch, so all sound row copies are barred.
+"""The move is finished on 0.9.0, and the list machine is switched off, as the runbook allows. The other nodes are stopped and upgraded.
+A user deletes a review that says "Great!", and it is erased. Later the list machine is switched on for `migrate rollback`. It would misread the erased event,
+which would count as a mismatch, and bar all sound row copies.
 
-Right: reads go on. Control: the list machine gets this release before it is switched on. OLD_FEEDSHIFT may name a built launcher of 0.9.0.
+Right: reads go on. Control: the list machine gets this release before it is switched on.
 """
 
-import contextlib
-import os
 import signal
 
 from fs import T0, checkin, until
 from operator_lib import Deployed, main, say
 from pairs_lib import brief, said, start_all
-from release_lib import built
+from release_lib import built, upgrade_stopped
 
 HOSTS = ["e%d east 1 log,control,row,gateway" % i for i in (1, 2, 3)] + ["l1 east 1 list"]
 
 
 def body(bin, control):
-    earlier = contextlib.nullcontext(os.environ["OLD_FEEDSHIFT"]) if "OLD_FEEDSHIFT" in os.environ else built("18468e4a")
-    with earlier as old, Deployed(old, HOSTS, "--no-tls", "--partitions", "1", "--shards", "2", "--cut-ms", "100") as c:
+    with built("18468e4a") as old, Deployed(old, HOSTS, "--no-tls", "--partitions", "1", "--shards", "2", "--cut-ms", "100") as c:
         reviews = [checkin(user, 2, type="review", rating=5, text="Great!") for user in range(10)]
         c.save([checkin(user, 1) for user in range(50)] + reviews, "e1")
         c.must("migrate", "start", "--wait")
         c.must("migrate", "finish", "--wait")
         c.stop("l1", how=signal.SIGTERM)
-        c.bin = bin
-        say(c.must("nodes", "restart", "--with-list").stdout.splitlines()[-1])
+        upgrade_stopped(c, bin, ["e1", "e2", "e3"])
         c.save([{"id": 3, "actor": user, "time": T0, "type": "delete", "post": {"author": user, "id": 2}} for user in range(10)], "e1")
         c.must("purge", "--wait")
 

@@ -1,12 +1,10 @@
-"""Both sides of a 0.9.1 cluster go back to disks from before ten deletes, whose posts are erased in the archive. The east is upgraded, and a backup is taken there.
-Its log saves implied deletes, which the west counts and the east does not. After the west's upgrade, its counter goes back, or stays too high if its rows were saved.
+"""Both sides of a 0.9.3 cluster go back to disks from before ten deletes, whose posts are erased in the archive. The east is upgraded, and a backup is taken there.
+Its log saves implied deletes, which neither side may count.
 
-Right: both count only the app's deletes. Control: all nodes start on the new release. OLD may name a built launcher of 0.9.1.
+Right: both count only the app's deletes. Control: all nodes start on the new release.
 """
 
-import contextlib
 import glob
-import os
 import signal
 import time
 
@@ -14,13 +12,12 @@ from erasure_lib import SECRET, Archived, data, deletes
 from fs import checkin, until
 from operator_lib import main
 from pairs_lib import EAST, ONE, WEST, need, put_back, snapshot, start_all
-from release_lib import built
+from release_lib import LAST_RELEASE, built
 from restore_lib import fill_log
 
 
 def body(bin, control):
-    release = contextlib.nullcontext(os.environ["OLD"]) if "OLD" in os.environ else built("f287ec34")
-    with release as old, Archived(old, EAST + WEST, *ONE) as c:
+    with built(LAST_RELEASE) as old, Archived(old, EAST + WEST, *ONE) as c:
 
         def upgrade(dc):
             for name in c.names(dc):

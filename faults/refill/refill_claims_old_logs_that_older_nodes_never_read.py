@@ -1,15 +1,13 @@
 """This release's `refill` is run on a west whose machines still have release 0.2.0, which never reads the logs that it sets aside.
-It must refuse, or keep the events that only those logs hold. In the control the west's machines have this release.
-SECOND_FEEDSHIFT names the launcher of 0.2.0. Without it, commit 521e8fc is built from the launcher's checkout."""
+It must refuse, or keep the events that only those logs hold. In the control all machines have this release."""
 
 import os
 import shutil
-import subprocess
-import tempfile
 import time
 
 from fs import checkin, until
 from operator_lib import Deployed, main
+from release_lib import built
 
 HOSTS = [
     "%s%d %s 1 %s" % (dc[0], i + 1, dc, roles)
@@ -18,20 +16,8 @@ HOSTS = [
 ]
 
 
-def second_release(bin, folder):
-    root = subprocess.run(["git", "-C", os.path.dirname(bin), "rev-parse", "--show-toplevel"], capture_output=True, text=True, check=True)
-    subprocess.run(
-        ["tar", "-x", "-C", folder],
-        check=True,
-        input=subprocess.run(["git", "-C", root.stdout.strip(), "archive", "521e8fc"], capture_output=True, check=True).stdout,
-    )
-    subprocess.run([folder + "/bin/feedshift", "--version"], check=True)
-    return folder + "/bin/feedshift"
-
-
 def body(bin, control):
-    with tempfile.TemporaryDirectory() as folder:
-        old = os.environ.get("SECOND_FEEDSHIFT") or second_release(bin, folder)
+    with built("521e8fc") as old:
         with Deployed(old, HOSTS, "--shards", "2", "--partitions", "2", "--no-tls") as c:
             east, west = c.names("east"), c.names("west")
             c.save([checkin(1, 1)], "w1")
@@ -42,7 +28,7 @@ def body(bin, control):
             for name in c.names("west", "control"):
                 shutil.rmtree(os.path.join(c.node(name)["data_dir"], "control"))
                 os.remove(os.path.join(c.node(name)["data_dir"], "new-cluster"))
-            for name in west if control else ():
+            for name in east + west if control else ():
                 c.bins[name] = bin
             for name in east + west:
                 c.start(name)

@@ -1,37 +1,30 @@
 """On 0.9.0 with the view `graph`, one user checks in at a restaurant id that gives the post's two facts one key. All nodes are then upgraded.
-The old copies keep their rows, and a replay now makes other ones, so every comparison of the two is a mismatch.
+A replay now makes other rows, so if the old copies kept theirs, every comparison of the two would be a mismatch.
 
 Right: a reshard succeeds, at the latest when it is started again. With ROLLBACK=1, reads go on in a rollback to the list store.
-The control has another restaurant. OLD_FEEDSHIFT may name a built launcher of 0.9.0.
+The control has another restaurant.
 """
 
-import contextlib
 import os
-import signal
 import time
 
 from fs import checkin
 from guards_lib import unmix
 from operator_lib import Deployed, main
 from optional_lib import MAX, add_row_store, mix
-from release_lib import built
+from release_lib import built, upgrade_stopped
 
 HOSTS = ["e%d east 1 log,control,row,gateway" % i for i in (1, 2, 3)] + ["l1 east 1 list"]
 FLAGS = "--views", "graph", "--no-tls", "--partitions", "1", "--shards", "1", "--content-shards", "0", "--cut-ms", "100"
 
 
 def body(bin, control):
-    earlier = contextlib.nullcontext(os.environ["OLD_FEEDSHIFT"]) if "OLD_FEEDSHIFT" in os.environ else built("18468e4a")
-    with earlier as old, Deployed(old, HOSTS, *FLAGS) as c:
+    with built("18468e4a") as old, Deployed(old, HOSTS, *FLAGS) as c:
         author = next(user for user in range(1, 99) if unmix(mix(user) - 1) < MAX)
         c.save([checkin(author, 1, unmix(mix(author) - 1) + control), checkin(100, 1)], "e1")
         c.must("migrate", "start", "--wait")
         c.must("migrate", "finish", "--wait")
-        c.bin = bin
-        for name in reversed(c.names()):
-            c.stop(name, how=signal.SIGTERM)
-            c.start(name)
-            c.await_ready()
+        upgrade_stopped(c, bin)
         if os.environ.get("ROLLBACK"):
             c.call("e1", "POST", "/v1/admin/migration/rollback", {})
             seen, details, end = [], set(), time.time() + 30

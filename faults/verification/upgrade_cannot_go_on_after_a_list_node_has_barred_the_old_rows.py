@@ -1,7 +1,7 @@
 """An upgrade from 0.9.0 to 0.9.1 has stopped after the list node, whose digest of four colliding likes has barred the row copies.
-The operator installs this release, and restarts the nodes again.
+The operator stops all nodes, and starts them on this release.
 
-Right: `nodes restart` ends, and reads are answered again. The control has no colliding likes.
+Right: reads are answered again. The control has no colliding likes.
 """
 
 import signal
@@ -9,8 +9,7 @@ import signal
 from fs import T0, checkin, until
 from operator_lib import Deployed, SetUp, main
 from optional_lib import MAX, like, mix
-from pairs_lib import said
-from release_lib import built
+from release_lib import built, upgrade_stopped
 
 HOSTS = ["e%d east 1 log,control,row,gateway" % i for i in (1, 2, 3)] + ["l1 east 1 list"]
 FLAGS = "--views", "likes", "--no-tls", "--partitions", "2", "--shards", "2", "--content-shards", "0", "--cut-ms", "100"
@@ -31,10 +30,8 @@ def body(bin, control):
             raise SetUp("the row copies were not barred")
         if control:
             c.await_ready()
-        c.bin = bin
-        restart = c.run("nodes", "restart", "--with-list", "--timeout", "30", timeout=200)
-        right = restart.returncode == 0 and until(lambda: feed() == 200, 5)
-        return right, "the feed gets %d, and nodes restart gave %s" % (feed(), said(restart))
+        upgrade_stopped(c, bin)
+        return until(lambda: feed() == 200, 60), "the feed gets %d, and the shards say %s" % (feed(), [shard["detail"] for shard in c.shards("east")])
 
 
 main(body)

@@ -1,33 +1,28 @@
 """On 0.9.0 with the view `graph`, one user checks in at a restaurant id that gives the post's two facts one key, so one total is wrong.
-The moved cluster is upgraded. Later its list node restarts, and so builds a right copy, which differs from all row copies.
+The moved cluster is stopped and upgraded. Later its list node restarts, and so builds a right copy.
 
-Right: no mismatch is reported, reads go on, and the row copies come to have both totals. The control has another restaurant.
-OLD_FEEDSHIFT may name a built launcher of 0.9.0.
+Right: every read has both totals, with no `verify`, and no mismatch is reported. The control has another restaurant.
 """
 
-import contextlib
-import os
 import signal
 
 from fs import checkin, until
 from guards_lib import unmix
 from operator_lib import Deployed, main, say
 from optional_lib import MAX, mix
-from release_lib import built
+from release_lib import built, upgrade_stopped
 
 HOSTS = ["e%d east 1 log,control,row,gateway" % i for i in (1, 2, 3)] + ["l1 east 1 list"]
 FLAGS = "--views", "likes,graph", "--no-tls", "--partitions", "1", "--shards", "1", "--content-shards", "0", "--cut-ms", "100"
 
 
 def body(bin, control):
-    earlier = contextlib.nullcontext(os.environ["OLD_FEEDSHIFT"]) if "OLD_FEEDSHIFT" in os.environ else built("18468e4a")
-    with earlier as old, Deployed(old, HOSTS, *FLAGS) as c:
+    with built("18468e4a") as old, Deployed(old, HOSTS, *FLAGS) as c:
         author = next(user for user in range(1, 99) if unmix(mix(user) - 1) < MAX)
         restaurant = unmix(mix(author) - 1) + control
         c.save([checkin(author, 1, restaurant)], "e1")
         c.must("migrate", "start", "--wait")
-        c.bin = bin
-        c.must("nodes", "restart", "--with-list")
+        upgrade_stopped(c, bin)
         seen, mismatches = [], set()
 
         def is_mended():
@@ -41,7 +36,7 @@ def body(bin, control):
         say("right totals after the upgrade:", seen[0])
         c.stop("l1", how=signal.SIGTERM)
         c.start("l1")
-        right = until(is_mended, 90) and -1 not in seen and not mismatches
+        right = until(is_mended, 90) and set(seen) == {2} and not mismatches
         return right, "%d of %d reads failed, the first had %d right totals and the last %d; mismatches: %s" % (
             seen.count(-1),
             len(seen),

@@ -82,7 +82,9 @@ final class VersionRecorder {
             .toArray();
     int[] retired = RetiredStores.in(status, layout, dc);
     int[] awaited =
-        Arrays.stream(unproven).filter(node -> !silent.get(node) || hasWork(node, retired)).toArray();
+        Arrays.stream(unproven)
+            .filter(node -> !silent.get(node) || hasWork(node, retired))
+            .toArray();
     isThisSideUpgraded = awaited.length == 0;
     if (isThisSideUpgraded && (origin().isAlone() || isOtherSideUpgraded)) {
       LOG.info("All nodes run release {}, so the cluster records that version", NEWEST.release());

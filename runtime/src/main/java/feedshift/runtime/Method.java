@@ -8,7 +8,12 @@ package feedshift.runtime;
  * @param isForAnyRelease whether it is also sent to a node whose release is shut out
  */
 public record Method<Q, R>(
-    int id, String name, Codec<Q> request, Codec<R> answer, boolean storeRead, boolean isForAnyRelease) {
+    int id,
+    String name,
+    Codec<Q> request,
+    Codec<R> answer,
+    boolean storeRead,
+    boolean isForAnyRelease) {
   /** The request or answer of a call that needs none. */
   public record None() {}
 

@@ -1,24 +1,18 @@
 package feedshift.system;
 
-import java.util.stream.Collectors;
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
@@ -103,7 +97,8 @@ class UpgradeIT {
     assertAllRun(cluster, VERSION);
     Gateway admin = cluster.gateway().withToken(cluster.token("admin_token"));
     eventually(() ->
-        assertThat(admin.read("/v1/admin/migration").ok().at("/cluster_version/recorded").asString())
+        assertThat(
+                admin.read("/v1/admin/migration").ok().at("/cluster_version/recorded").asString())
             .isEqualTo("0.10.0"));
     town.writeAndCheck(cluster.gateway());
     // The row copies are those that the old release wrote, and the list copy is new.
@@ -196,6 +191,9 @@ class UpgradeIT {
         Shell.run("git", "-C", Shell.ROOT, "cat-file", "-e", commit).exit() == 0,
         "this checkout lacks commit " + commit);
     return Path.of(
-        Shell.run(Shell.ROOT.resolve("system-tests/build-release"), commit).succeeded().out().strip());
+        Shell.run(Shell.ROOT.resolve("system-tests/build-release"), commit)
+            .succeeded()
+            .out()
+            .strip());
   }
 }

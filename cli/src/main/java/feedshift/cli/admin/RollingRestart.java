@@ -1,22 +1,16 @@
 package feedshift.cli.admin;
 
-import feedshift.core.config.ClusterVersion;
 import feedshift.cli.admin.Inventory.Entry;
 import feedshift.cli.cluster.Probe;
 import feedshift.cli.console.Deadline;
 import feedshift.cli.console.Failure;
 import feedshift.cli.console.ProgressLine;
 import feedshift.core.config.ClusterConfig.Node;
-import feedshift.core.config.Dc;
-import feedshift.core.config.Role;
-import feedshift.host.Release;
+import feedshift.core.config.ClusterVersion;
 import java.io.IOException;
-import java.lang.module.ModuleDescriptor.Version;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -70,8 +64,7 @@ final class RollingRestart {
     }
   }
 
-  private void restart(Node node, long pid)
-      throws IOException, InterruptedException {
+  private void restart(Node node, long pid) throws IOException, InterruptedException {
     inventory
         .whyNoStart(node)
         .ifPresent(why -> {
@@ -97,8 +90,7 @@ final class RollingRestart {
     return isBack ? !entry.isSound() : entry.isNeeded() && entry.pid() == 0;
   }
 
-  private Entry awaitSound(Node node, boolean isBack)
-      throws InterruptedException {
+  private Entry awaitSound(Node node, boolean isBack) throws InterruptedException {
     Deadline deadline = Deadline.after(patience);
     try (ProgressLine progress = new ProgressLine()) {
       while (true) {

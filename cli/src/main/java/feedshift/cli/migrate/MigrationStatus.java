@@ -231,8 +231,11 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     JsonNode version = json.path("cluster_version");
     if (!version.path("detail").asString("").isEmpty()) {
       out.append(
-          Gateways.printable("  the cluster has version %s, and %s"
-              .formatted(version.path("recorded").asString(), version.path("detail").asString()))).append('\n');
+              Gateways.printable(
+                  "  the cluster has version %s, and %s"
+                      .formatted(
+                          version.path("recorded").asString(), version.path("detail").asString())))
+          .append('\n');
     }
     if (isStale()) {
       out.append(

@@ -1,12 +1,12 @@
 package feedshift.cli.node;
 
-import feedshift.core.config.ClusterVersion;
 import feedshift.cli.cluster.Target;
 import feedshift.cli.console.Failure;
 import feedshift.consensus.RaftGroups;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.ClusterFile;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.LogSeats;

@@ -1,6 +1,7 @@
 package feedshift.core.config;
 
 import java.lang.module.ModuleDescriptor.Version;
+
 /**
  * What all nodes of a cluster understand. Control records a version once every node runs a release
  * that has it. The record is final, and shuts the nodes of older releases out.

@@ -1,7 +1,7 @@
 package feedshift.core.fence;
 
-import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Machines;
 import feedshift.core.config.Revocations;
 import feedshift.core.config.Token;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param seats by node, the machine on which it was last met, or else first listed
  * @param tokens those of every file that it has followed
  * @param dropped those of them that a later file lacked without naming them as removed. That file
- *     may be a stray copy, so they are revoked for good only once two control nodes have dropped them
+ *     may be a stray copy, so they are revoked for good only once two control nodes have dropped
+ *     them
  * @param onlyListed the nodes whose machine this disk knows only from its first file
  * @param version the number of the {@link ClusterVersion} that the cluster has recorded
  */
@@ -31,7 +32,8 @@ public record Roster(
     List<Token> tokens,
     List<Token> dropped,
     Revocations revocations,
-    List<Integer> onlyListed, int version) {
+    List<Integer> onlyListed,
+    int version) {
   /** The {@link Machines#idOf} a node's machine. */
   public record Seat(long machine) {}
 
@@ -60,7 +62,8 @@ public record Roster(
         union(tokens, news),
         union(dropped, news),
         revocations,
-        onlyListed, version);
+        onlyListed,
+        version);
   }
 
   /** How a file shows that it is older than one that the cluster has had, or null. */
@@ -149,7 +152,8 @@ public record Roster(
 
   Roster with(ClusterVersion recorded) {
     int highest = Math.max(version, recorded.number());
-    return new Roster(cluster, generation, seats, tokens, dropped, revocations, onlyListed, highest);
+    return new Roster(
+        cluster, generation, seats, tokens, dropped, revocations, onlyListed, highest);
   }
 
   private long machineOf(int node) {
@@ -165,7 +169,8 @@ public record Roster(
       next.set(node, new Seat(machine));
       unmet = onlyListed.stream().filter(other -> other != node).toList();
     }
-    return new Roster(cluster, generation, List.copyOf(next), tokens, dropped, revocations, unmet, version);
+    return new Roster(
+        cluster, generation, List.copyOf(next), tokens, dropped, revocations, unmet, version);
   }
 
   private Roster withTokensOf(ClusterConfig file) {
@@ -180,7 +185,8 @@ public record Roster(
         known,
         known.stream().filter(token -> !token.isIn(file)).toList(),
         revocations,
-        onlyListed, version);
+        onlyListed,
+        version);
   }
 
   private static List<Token> union(List<Token> some, List<Token> more) {

@@ -17,7 +17,8 @@ final class RosterFile {
   private static final int VERSION = 1;
 
   /**
-   * Up to release 0.8.0, a roster ended before the moves of log seats, up to 0.9.2 after them, and in 0.9.3 before the version.
+   * Up to release 0.8.0, a roster ended before the moves of log seats, up to 0.9.2 after them, and
+   * in 0.9.3 before the version.
    */
   private static final Codec<Roster> CODEC = Codec.of(Roster.class).paddedWithZeros(3);
 

@@ -1,9 +1,9 @@
 package feedshift.core.watch;
 
-import feedshift.core.config.ClusterVersion;
 import feedshift.core.api.DcApi;
 import feedshift.core.api.DcState;
 import feedshift.core.api.Eras;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.runtime.Host;

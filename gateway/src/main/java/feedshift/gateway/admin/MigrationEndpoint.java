@@ -1,11 +1,11 @@
 package feedshift.gateway.admin;
 
-import feedshift.core.api.VersionApi;
-import feedshift.core.api.DcState;
 import feedshift.core.api.CommandOrder;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ControlApi.Action;
 import feedshift.core.api.ControlApi.Status;
+import feedshift.core.api.DcState;
+import feedshift.core.api.VersionApi;
 import feedshift.core.config.Role;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Problem;

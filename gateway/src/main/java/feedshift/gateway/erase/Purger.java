@@ -1,17 +1,17 @@
 package feedshift.gateway.erase;
 
-import feedshift.gateway.status.StatusBoard;
-import feedshift.core.api.RetiredStores;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.Cut;
 import feedshift.core.api.DcState;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.Positions;
+import feedshift.core.api.RetiredStores;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.routing.LogPoll;
+import feedshift.gateway.status.StatusBoard;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;

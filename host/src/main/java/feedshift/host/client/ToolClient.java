@@ -20,7 +20,13 @@ public final class ToolClient implements AutoCloseable {
   private final NettyLoop loop;
 
   public ToolClient(Layout layout) {
-    transport = new Transport(layout, Transport.TOOL, new Threads(ended::complete), ClusterVersion.NEWEST, own -> new NettyLoop(own, "releases"));
+    transport =
+        new Transport(
+            layout,
+            Transport.TOOL,
+            new Threads(ended::complete),
+            ClusterVersion.NEWEST,
+            own -> new NettyLoop(own, "releases"));
     loop = new NettyLoop(transport, "tool");
   }
 

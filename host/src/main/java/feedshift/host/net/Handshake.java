@@ -18,8 +18,8 @@ import javax.crypto.spec.SecretKeySpec;
  * secret. The caller proves it first, so a stranger gets nothing to test guesses against.
  *
  * <p>The server offers its newest version of the protocol at the end of its nonce, where the proofs
- * cover it. The caller's frame has the version of the connection, which is the newest that both have.
- * Versions are {@link ClusterVersion}s.
+ * cover it. The caller's frame has the version of the connection, which is the newest that both
+ * have. Versions are {@link ClusterVersion}s.
  */
 public final class Handshake {
   /** The server's frames have this mark, so that every release can read an objection. */
@@ -138,7 +138,10 @@ public final class Handshake {
 
   private byte[] proof(Side side, Challenge challenge, Proven caller) {
     ByteWriter signed =
-        new ByteWriter().putByte(side.ordinal()).putInt(caller.version().number()).putSized(challenge.nonce());
+        new ByteWriter()
+            .putByte(side.ordinal())
+            .putInt(caller.version().number())
+            .putSized(challenge.nonce());
     CALLER.write(caller.caller(), signed);
     try {
       Mac mac = Mac.getInstance(HMAC);
@@ -161,7 +164,12 @@ public final class Handshake {
     }
     int version = in.getInt();
     if (version < least || version > most) {
-      throw new DamagedData("protocol versions " + version + " and " + ClusterVersion.NEWEST.number() + " do not mix");
+      throw new DamagedData(
+          "protocol versions "
+              + version
+              + " and "
+              + ClusterVersion.NEWEST.number()
+              + " do not mix");
     }
     return version;
   }

@@ -1,18 +1,18 @@
 package feedshift.host.net;
 
-import feedshift.runtime.Loop;
-import java.util.function.Function;
-import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Layout;
 import feedshift.host.os.Threads;
 import feedshift.host.tls.Encryption;
+import feedshift.runtime.Loop;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** What all connections of one process share. */
 public final class Transport implements AutoCloseable {
@@ -35,7 +35,12 @@ public final class Transport implements AutoCloseable {
    * @param newest the version of this process's release
    * @param newLoop makes a loop of this transport
    */
-  public Transport(Layout layout, int self, Threads threads, ClusterVersion newest, Function<Transport, Loop> newLoop) {
+  public Transport(
+      Layout layout,
+      int self,
+      Threads threads,
+      ClusterVersion newest,
+      Function<Transport, Loop> newLoop) {
     this.layout = layout;
     this.self = self;
     this.threads = threads;

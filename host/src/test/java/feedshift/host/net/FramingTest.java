@@ -1,11 +1,11 @@
 package feedshift.host.net;
 
-import feedshift.core.config.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import feedshift.core.api.StoreApi;
+import feedshift.core.config.ClusterVersion;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
@@ -91,7 +91,8 @@ class FramingTest {
     var challenge = handshake.newChallenge();
     var caller = new Handshake.Caller(1, 0, 2, 3, "", handshake.newNonce());
     byte[] hello = handshake.hello(challenge, caller).toArray();
-    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).caller().from()).isEqualTo(1);
+    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).caller().from())
+        .isEqualTo(1);
 
     var later = handshake.newChallenge();
     assertThatThrownBy(() -> handshake.checkHello(later, 2, new ByteReader(hello)))
@@ -103,7 +104,8 @@ class FramingTest {
           .isInstanceOf(DamagedData.class);
     }
     var proven = new Handshake.Proven(caller, ClusterVersion.NEWEST);
-    byte[] forged = new Handshake("guess", ClusterVersion.NEWEST).welcome(challenge, proven).toArray();
+    byte[] forged =
+        new Handshake("guess", ClusterVersion.NEWEST).welcome(challenge, proven).toArray();
     assertThatThrownBy(() -> handshake.checkVerdict(challenge, caller, new ByteReader(forged)))
         .isInstanceOf(DamagedData.class);
   }

@@ -1,5 +1,6 @@
 package feedshift.system;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,9 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class SteadyApp implements AutoCloseable {
   private final long user = Events.newId();
   private final List<Gateway> gateways;
+  private final AtomicInteger saved = new AtomicInteger();
   private final CompletableFuture<Void> running;
   private volatile boolean isClosing;
-  private volatile int saved;
   private String session = "";
   private int turn;
 
@@ -29,16 +30,16 @@ final class SteadyApp implements AutoCloseable {
   }
 
   int saved() {
-    return saved;
+    return saved.get();
   }
 
   private void run() {
     while (!isClosing) {
       ObjectNode checkin = Events.checkin(user);
       session = call(gateway -> gateway.write(List.of(checkin))).is(200).session();
-      saved++;
+      int expected = saved.incrementAndGet();
       Answer counters = call(gateway -> gateway.get("/v1/users/" + user + "/counters"));
-      assertThat(counters.ok().path("checkins").asInt()).isEqualTo(saved);
+      assertThat(counters.ok().path("checkins").asInt()).isEqualTo(expected);
     }
   }
 

@@ -9,10 +9,10 @@ import os
 import signal
 import time
 
-from erasure_lib import Archived, claim, deletes, said, secrets, upgrade_stopped
+from erasure_lib import Archived, claim, deletes, said, secrets
 from operator_lib import main, say
 from pairs_lib import EAST, ONE, put_back, snapshot, start_all
-from release_lib import built
+from release_lib import built, upgrade_stopped
 
 
 def body(bin, control):

@@ -7,12 +7,11 @@ Right: once both sides are claimed, the purge ends. Control: the west keeps its 
 import contextlib
 import os
 import shutil
-import signal
 
 from erasure_lib import Archived, claim, deletes, said, secrets
 from operator_lib import main
 from pairs_lib import EAST, ONE, WEST, start_all
-from release_lib import built
+from release_lib import built, upgrade_stopped
 
 
 def body(bin, control):
@@ -22,10 +21,7 @@ def body(bin, control):
         c.save(posts, "e1")
         c.stop(*west)
         c.must("abandon", "--dc", "west")
-        c.bin = bin
-        c.stop(*east, how=signal.SIGTERM)
-        start_all(c, east)
-        c.await_ready()
+        upgrade_stopped(c, bin, east)
         claim(c, "east")
         for name in [] if control else west:
             shutil.rmtree(c.node(name)["data_dir"])

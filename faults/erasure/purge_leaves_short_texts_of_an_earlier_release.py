@@ -8,11 +8,11 @@ import json
 import os
 import shutil
 
-from erasure_lib import data, deletes, holders, said, upgrade_stopped
+from erasure_lib import data, deletes, holders, said
 from fs import T0
 from operator_lib import Deployed, main
 from pairs_lib import EAST, ROW, WEST, write
-from release_lib import built
+from release_lib import built, upgrade_stopped
 
 TEXTS = ["~P1N", "~B0b!", "~Lied?", "~Al lie"]
 

@@ -74,6 +74,7 @@ public final class ArchiveOwner {
   public static void start(Host host, Layout layout, Archive archive, OwnerKeys keys) {
     ArchiveOwner owner = new ArchiveOwner(host, layout, archive, keys);
     archive.setOwnership(Ownership.UNKNOWN);
+    archive.learnNeighborsFrom(owner::logNodes);
     archive.confirmOwnershipBy(owner::holdsItsKey);
     archive.learnObstacleFrom(owner::obstacle);
     host.serve(ArchiveApi.CLAIM, (_, _) -> owner.claim());
@@ -176,7 +177,7 @@ public final class ArchiveOwner {
     if (offer != null) {
       notice.putIfAbsent(offer.generation(), offer.random());
     }
-    archive.readVisits(logNodes());
+    archive.readVisits();
     return read();
   }
 

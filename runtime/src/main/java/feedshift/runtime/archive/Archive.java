@@ -74,6 +74,7 @@ public final class Archive {
   private volatile Ownership ownership = Ownership.OWNED;
   private volatile BooleanSupplier isStillOwned = () -> true;
   private volatile Supplier<String> obstacle = () -> "";
+  private volatile Supplier<List<String>> neighbors = List::of;
   private volatile List<Long> visits = List.of();
   private long lastVisit;
 
@@ -117,6 +118,11 @@ public final class Archive {
 
   public void learnObstacleFrom(Supplier<String> source) {
     obstacle = source;
+  }
+
+  /** The source names all nodes that keep their files in this archive. */
+  public void learnNeighborsFrom(Supplier<List<String>> source) {
+    neighbors = source;
   }
 
   /** Each overwrite asks first, since another cluster or mount may have come since the verdict. */
@@ -223,10 +229,10 @@ public final class Archive {
     new Notice(this, VISIT).put(lastVisit);
   }
 
-  /** Looks for the marks that {@link #putAsVisitor} has left among the objects of some nodes. */
-  public void readVisits(List<String> nodes) {
+  /** Looks for the marks that {@link #putAsVisitor} has left among the objects of any node. */
+  public void readVisits() {
     visits =
-        nodes.stream()
+        neighbors.get().stream()
             .map(node -> new Notice(this, ofNode(node, VISIT)).read(1))
             .filter(Objects::nonNull)
             .map(mark -> mark[0])
@@ -292,6 +298,13 @@ public final class Archive {
     } catch (DamagedData missing) {
       return false;
     }
+  }
+
+  /** Whether some node has the very bytes of this copy under another hash. */
+  public boolean anyNodeHas(Copy copy, long hashInKey) {
+    return neighbors.get().stream()
+        .map(node -> new Copy(ofNode(node, copy.name()), copy.size(), hashInKey))
+        .anyMatch(other -> has(other) && hasContent(other, hashOf(uncached(copy), copy.size())));
   }
 
   /** All copies of a file in a folder, whatever their hashes. */

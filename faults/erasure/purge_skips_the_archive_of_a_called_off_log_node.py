@@ -19,7 +19,7 @@ TEXT = "a-text-that-must-be-erased"
 def body(bin, control):
     with Archived(bin, EAST, *ONE) as c:
         write(c, "e1", [checkin(5, 1, text=TEXT)])
-        c.must("purge", "--wait")  # a cluster's first erasure would wait for all nodes
+        c.must("purge", "--wait")
         for batch in range(70):
             write(c, "e1", [checkin(6, 20 * batch + i + 1, text=os.urandom(15000).hex()) for i in range(20)])
         add_logs(c, "east", "l1")

@@ -162,6 +162,8 @@ tests:
       - {series: 'feedshift_control_shard_conditions{dc="east", condition="differing"}', values: 1x40}
       - {series: 'feedshift_control_shard_conditions{dc="east", condition="unserved"}', values: 1x40}
       - {series: 'feedshift_control_shard_conditions{dc="east", condition="degraded"}', values: 1x40}
+      - {series: 'feedshift_control_zone_risks{dc="east"}', values: 2x40}
+      - {series: 'feedshift_control_zone_risks{dc="west"}', values: 0x40}
       - {series: 'feedshift_raft_current{dc="east", group="0"}', values: 2x40}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
@@ -170,6 +172,7 @@ tests:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftCopiesDiffer", severity="page", dc="east"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftShardUnserved", severity="page", dc="east"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftRowCopiesShort", severity="ticket", dc="east"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftZoneLossUnsafe", severity="ticket", dc="east"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftRaftGroupShort", severity="page", dc="east", group="0"}'}
 
   - name: a node is in trouble

@@ -145,6 +145,13 @@ groups:
         annotations:
           summary: "Shards in {{ $labels.dc }} lack a live row copy."
           runbook: docs/runbook.md#a-node-is-down
+      - alert: FeedshiftZoneLossUnsafe
+        expr: max by (dc) (feedshift_control_zone_risks) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.dc }} would not survive the loss of one of its zones."
+          runbook: docs/runbook.md#the-loss-of-a-zone-would-not-be-survived
       - alert: FeedshiftMoveHeldBack
         expr: feedshift_control_pace <= 0.1 and feedshift_control_leading == 1
         for: 15m

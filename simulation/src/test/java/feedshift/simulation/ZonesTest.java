@@ -7,28 +7,21 @@ import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Zones are lost alone, among other faults, and beside an operator's procedures. */
 class ZonesTest {
+  private static final long OVERLAPS = Overlap.FIRST_SEED + 3_000_000;
+
   /** Four log nodes, five row nodes and two hubs, in three zones. */
   private static final Shape UNEVEN =
       new Shape(
-              4,
-              4,
-              4,
-              5,
-              1,
-              false,
-              2,
-              64 << 10,
-              25,
-              Duration.ofMillis(60),
-              Duration.ofMillis(1),
-              Duration.ofMillis(20))
+              4, 4, 4, 5, 1, false, 2, 64 << 10, 25, Duration.ofMillis(60), Duration.ofMillis(1), Duration.ofMillis(20))
           .with(new Shape.Scale(1, 0, 0, 2));
 
   private static void loseEachZoneInTurn(UnaryOperator<ClusterConfig> file) {
@@ -60,5 +53,31 @@ class ZonesTest {
   void everyPromiseHoldsAmongOtherFaults(long seed) {
     assertThat(Trial.random(seed).cluster.diary.counts().keySet())
         .anyMatch(counted -> counted.startsWith("fault: a zone alone"));
+  }
+
+  static LongStream overlaps() {
+    return LongStream.of(0, 1).map(offset -> OVERLAPS + offset);
+  }
+
+  /** Each run takes up to a minute, so they run side by side. */
+  @Test
+  void everyPromiseHoldsBesideProcedures() {
+    assertThat(
+            overlaps()
+                .parallel()
+                .mapToObj(seed ->
+                    Trial.random(seed).cluster.diary.counts().get("checked: same in the end")))
+        .allMatch(answers -> answers > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSeedsDrawEveryProcedureWithZonesFromTheStartAndBesideTheirMending(boolean mends) {
+    assertThat(
+            overlaps()
+                .filter(seed -> Overlap.mendsZones(seed) == mends)
+                .boxed()
+                .flatMap(seed -> Overlap.proceduresOf(seed).stream()))
+        .containsAll(Arrays.asList(Procedure.values()));
   }
 }

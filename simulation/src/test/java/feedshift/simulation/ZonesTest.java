@@ -3,11 +3,17 @@ package feedshift.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
+import java.util.EnumSet;
+import java.util.Comparator;
+import java.util.ArrayList;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -51,33 +57,37 @@ class ZonesTest {
   @ParameterizedTest
   @ValueSource(longs = {3_000_000, 3_000_001, -3_000_002})
   void everyPromiseHoldsAmongOtherFaults(long seed) {
-    assertThat(Trial.random(seed).cluster.diary.counts().keySet())
-        .anyMatch(counted -> counted.startsWith("fault: a zone alone"));
+    assertThat(Trial.random(seed).cluster.diary.counts()).matches(ZonesTest::hasLostAZone);
   }
 
-  static LongStream overlaps() {
-    return LongStream.of(0, 1).map(offset -> OVERLAPS + offset);
+  /** A few even or odd seeds that together draw every procedure. */
+  private static List<Long> seedsForAllProcedures(int parity) {
+    Set<Procedure> missing = EnumSet.allOf(Procedure.class);
+    List<Long> seeds = new ArrayList<>();
+    while (!missing.isEmpty()) {
+      long seed =
+          LongStream.range(0, 100)
+              .mapToObj(number -> OVERLAPS + 2 * number + parity)
+              .max(
+                  Comparator.comparingLong(
+                      it -> Overlap.proceduresOf(it).stream().filter(missing::contains).count()))
+              .orElseThrow();
+      assertThat(missing.removeAll(Overlap.proceduresOf(seed))).isTrue();
+      seeds.add(seed);
+    }
+    return seeds;
   }
 
-  /** Each run takes up to a minute, so they run side by side. */
+  /** The odd seeds name and mend their zones meanwhile. The runs are long, so they go side by side. */
   @Test
-  void everyPromiseHoldsBesideProcedures() {
-    assertThat(
-            overlaps()
-                .parallel()
-                .mapToObj(seed ->
-                    Trial.random(seed).cluster.diary.counts().get("checked: same in the end")))
-        .allMatch(answers -> answers > 0);
+  void everyPromiseHoldsBesideEachProcedure() {
+    List<Long> seeds = Stream.of(0, 1).flatMap(parity -> seedsForAllProcedures(parity).stream()).toList();
+    assertThat(seeds.parallelStream().map(seed -> Trial.random(seed).cluster.diary.counts()))
+        .allMatch(ZonesTest::hasLostAZone)
+        .anyMatch(counts -> counts.containsKey("clusters that named their zones"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theSeedsDrawEveryProcedureWithZonesFromTheStartAndBesideTheirMending(boolean mends) {
-    assertThat(
-            overlaps()
-                .filter(seed -> Overlap.mendsZones(seed) == mends)
-                .boxed()
-                .flatMap(seed -> Overlap.proceduresOf(seed).stream()))
-        .containsAll(Arrays.asList(Procedure.values()));
+  private static boolean hasLostAZone(Map<String, ?> counts) {
+    return counts.keySet().stream().anyMatch(counted -> counted.startsWith("fault: a zone alone"));
   }
 }

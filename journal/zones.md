@@ -12,9 +12,9 @@ So advice on the order of the lines could not have been enough. Kafka has `broke
 ## The rule
 
 One rule serves both the log and the row store: **two replicas of every group are outside any one zone.** A Raft group needs two for its majority. A shard can be read from one copy, but a verification and a cutover need two.
-`ZoneRisk` states the rule once, and `deploy`, the guard on edits of the file, `zones check` and the alert's gauge all ask it.
+`ZoneRisk` and `ZoneShortage` state the rule once, and `deploy`, the guard on edits of the file, `zones check` and the alert's gauge all ask it.
 
-It tells apart the risks of machines, such as log nodes in only two zones, from the risks of places, such as two seats in one zone. The first kind needs new machines, so commands refuse to cause it. The second kind is mended by moves.
+They tell apart shortages of machines, such as log nodes in only two zones, from bad places, such as two seats in one zone. The first kind needs new machines, so commands refuse to cause it. The second kind is mended by moves.
 
 ## The log's first seats
 
@@ -53,7 +53,9 @@ The obvious spread gives a role every third line. That mends a file that is writ
 ## What is refused
 
 Machines in two zones are refused, and so is a data center in which only some lines name a zone. A warning would have let an operator believe in a promise that does not hold. `zones name` takes any zones, since they are facts about machines that already run.
-After the loss of a zone an operator may have only two, so `nodes drain` and `nodes replace` have `--accept-zone-risk`.
+After the loss of a zone an operator may have only two, so `nodes drain`, `nodes replace` and `reshard` have `--accept-zone-risk`.
+
+The guard on edits first excused any role that was unsafe already. A review found that a cluster in two zones could then be drained to one, or resharded onto one. It now compares each set of nodes with itself, by its number of zones. The check also judged row stores that a second move had left, which kept the alert on for ever, and now judges only those in use.
 
 ## How it is tested
 

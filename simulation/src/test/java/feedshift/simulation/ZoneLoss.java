@@ -15,16 +15,17 @@ final class ZoneLoss {
 
   static void strike(Trial trial, RandomGenerator random) {
     int[] nodes = trial.cluster.absences.nodesInService().toArray();
-    strike(trial, nodes[random.nextInt(nodes.length)], random.nextBoolean());
+    strike(trial, nodes[random.nextInt(nodes.length)], random.nextBoolean(), () -> {});
   }
 
-  /** The zone of this node loses its power, or else its network. */
-  static void strike(Trial trial, int node, boolean losesPower) {
+  /** The zone of this node loses its power, or else its network, right after its last moments. */
+  static void strike(Trial trial, int node, boolean losesPower, Runnable lastMoments) {
     Cluster cluster = trial.cluster;
     SimWorld world = trial.world;
-    int[] zone = Zoning.around(cluster, node);
     cluster.awaitReady(Overlap.PATIENCE);
     trial.clients.awaitSettled();
+    lastMoments.run();
+    int[] zone = Zoning.around(cluster, node);
     cluster.diary.note("a zone is lost: " + Arrays.stream(zone).mapToObj(cluster::name).toList());
     cluster.diary.count("fault: a zone alone loses its " + (losesPower ? "power" : "network"), 1);
 

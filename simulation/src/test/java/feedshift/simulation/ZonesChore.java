@@ -1,10 +1,8 @@
 package feedshift.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.List;
 import feedshift.cli.cluster.LogPlanner;
 import feedshift.core.config.Dc;
-import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.core.placement.ZoneRisk;
 
@@ -44,7 +42,9 @@ final class ZonesChore implements Chore {
             .filter(it -> cluster.has(it, Role.LOG))
             .max()
             .orElseThrow();
-    Layout layout = cluster.files.layoutOf(running);
-    assertThat(ZoneRisk.ofSeats(layout, dc)).isEmpty();
+    List<ZoneRisk> risks = ZoneRisk.ofSeats(cluster.files.layoutOf(running), dc);
+    if (!risks.isEmpty()) {
+      throw new AssertionError("the seats are not mended: " + risks);
+    }
   }
 }

@@ -3,6 +3,11 @@ package feedshift.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import feedshift.core.config.ClusterConfig.Node;
+import java.util.stream.IntStream;
+import java.util.random.RandomGenerator;
+import feedshift.cli.cluster.NodeChanges;
+import feedshift.cli.cluster.FileEdits;
 import java.util.stream.Stream;
 import java.util.Set;
 import java.util.Map;
@@ -39,7 +44,7 @@ class ZonesTest {
           trial.clients.setRate(40);
           trial.operator.reach("start", "moved");
           for (int node : trial.cluster.nodes(Dc.EAST, Role.CONTROL)) {
-            ZoneLoss.strike(trial, node, node % 2 == 0);
+            ZoneLoss.strike(trial, node, node % 2 == 0, () -> {});
           }
         });
   }
@@ -58,6 +63,43 @@ class ZonesTest {
   @ValueSource(longs = {3_000_000, 3_000_001, -3_000_002})
   void everyPromiseHoldsAmongOtherFaults(long seed) {
     assertThat(Trial.random(seed).cluster.diary.counts()).matches(ZonesTest::hasLostAZone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2, 4})
+  void aZoneIsLostWhileSeatsAndCopiesMoveToNewNodes(long offset) {
+    Trial.play(OVERLAPS + offset, _ -> UNEVEN, ZonesTest::loseAZoneInAChangeOfMachines);
+  }
+
+  private static void loseAZoneInAChangeOfMachines(Trial trial) {
+    Cluster cluster = trial.cluster;
+    RandomGenerator random = trial.world.random().split();
+    trial.clients.setRate(40);
+    trial.operator.reach("start", "moved");
+    int[] control = cluster.nodes(Dc.EAST, Role.CONTROL);
+    ZoneLoss.strike(
+        trial,
+        control[random.nextInt(control.length)],
+        random.nextBoolean(),
+        () -> {
+          renew(cluster, Role.LOG);
+          renew(cluster, Role.ROW);
+          trial.operator.command(Dc.EAST, "rebalance");
+          trial.world.runFor(Duration.ofMillis(random.nextInt(2500)));
+        });
+    new Reseating(cluster).finish();
+    trial.operator.rebalance(Dc.EAST, "east-row-0");
+  }
+
+  /** Adds a node in each zone, and drains all the others. */
+  private static void renew(Cluster cluster, Role role) {
+    int[] old = cluster.nodes(Dc.EAST, role);
+    for (int zone = 0; zone < 3; zone++) {
+      Node added = cluster.shape.node(Dc.EAST, Zoning.indexBeside(cluster, old[zone]), role);
+      cluster.edit(file -> FileEdits.add(file, added));
+    }
+    List<String> names = IntStream.of(old).mapToObj(cluster::name).toList();
+    cluster.edit(file -> NodeChanges.setDrained(file, names, role, true));
   }
 
   /** A few even or odd seeds that together draw every procedure. */

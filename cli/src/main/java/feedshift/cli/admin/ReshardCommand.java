@@ -1,5 +1,6 @@
 package feedshift.cli.admin;
 
+import feedshift.cli.cluster.ZoneFlags;
 import feedshift.cli.cluster.LocalFolder;
 import feedshift.cli.cluster.LocalPlan;
 import feedshift.cli.cluster.Probe;
@@ -61,6 +62,8 @@ public final class ReshardCommand implements Callable<Integer> {
           "The new store's machines, as in deploy's hosts file. A local cluster takes none.")
   @Nullable Path hosts;
 
+  @Mixin ZoneFlags zoneFlags = new ZoneFlags();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (shards < 1 || shards > Sharding.MOST_SHARDS) {
@@ -82,7 +85,7 @@ public final class ReshardCommand implements Callable<Integer> {
     Set<Integer> serving = storesAtRest(dcs);
     if (!isAddedAlready(config, machines, serving)) {
       UnaryOperator<ClusterConfig> add = addition(dcs, machines);
-      config = target.edit(before -> RowStoreChanges.retireAllBut(add.apply(before), dcs, serving));
+      config = target.edit(before -> RowStoreChanges.retireAllBut(add.apply(before), dcs, serving), zoneFlags::guard);
     }
     int rowStore = config.reshards().size();
     List<Node> nodes = RowStoreChanges.activeNodes(config, rowStore);

@@ -95,24 +95,13 @@ public final class ZonesCommand {
     return mended;
   }
 
-  /** Seats and copies are judged only for a role that has the machines, since those come first. */
   private static List<String> findings(Inventory inventory, Dc dc) throws InterruptedException {
     JsonNode status = inventory.requireStatus(dc);
     inventory.take(dc); // which learns where the seats are
     Layout layout = inventory.layout();
-    List<ZoneRisk> ofMachines = ZoneRisk.ofMachines(layout, dc);
-    List<ZoneRisk> ofPlaces = new ArrayList<>(ZoneRisk.ofSeats(layout, dc));
-    ofPlaces.addAll(ZoneRisk.ofCopies(layout, dc, copies(layout, status)));
-    List<String> findings = new ArrayList<>();
-    ofMachines.forEach(risk -> findings.add(finding(risk, howToGetMachines(risk.role()))));
-    ofPlaces.stream()
-        .filter(risk -> ofMachines.stream().noneMatch(first -> first.role() == risk.role()))
-        .forEach(risk -> findings.add(finding(risk, howToMove(layout.config(), dc, risk.role()))));
-    return findings;
-  }
-
-  private static String finding(ZoneRisk risk, String remedy) {
-    return "Unsafe: " + risk.text() + ". " + remedy;
+    return ZoneRisk.in(layout, dc, copies(layout, status)).stream()
+        .map(risk -> "Unsafe: " + risk.text() + ". " + (risk.needsMachines() ? howToGetMachines(risk.role()) : howToMove(layout.config(), dc, risk.role())))
+        .toList();
   }
 
   private static String howToGetMachines(Role role) {

@@ -7,7 +7,7 @@ import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Zones;
-import feedshift.core.placement.ZoneRisk;
+import feedshift.core.placement.ZoneShortage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -39,30 +39,30 @@ public final class ZoneChanges {
 
   /** Refuses a new cluster that would not survive the loss of a named zone. */
   public static void requireSafe(ClusterConfig config) {
-    refuse(config.dcs().stream().flatMap(dc -> risks(config, dc).stream()).toList(), "");
+    refuse(config.dcs().stream().flatMap(dc -> shortages(config, dc).stream()).toList(), "");
   }
 
-  /** Refuses an edit that leaves a role in too few zones, unless that role was so before. */
+  /** Refuses an edit that leaves some nodes in too few zones, unless they were in no more before. */
   static void requireAsSafe(ClusterConfig before, ClusterConfig after, String remedy) {
-    List<ZoneRisk> fresh = new ArrayList<>();
+    List<ZoneShortage> fresh = new ArrayList<>();
     for (Dc dc : after.dcs()) {
-      List<ZoneRisk> known = risks(before, dc);
-      risks(after, dc).stream()
-          .filter(risk -> known.stream().noneMatch(old -> old.role() == risk.role()))
+      List<ZoneShortage> known = shortages(before, dc);
+      shortages(after, dc).stream()
+          .filter(shortage -> known.stream().noneMatch(shortage::isNoWorseThan))
           .forEach(fresh::add);
     }
     refuse(fresh, remedy);
   }
 
-  private static List<ZoneRisk> risks(ClusterConfig config, Dc dc) {
-    return ZoneRisk.ofMachines(new Layout(config), dc);
+  private static List<ZoneShortage> shortages(ClusterConfig config, Dc dc) {
+    return ZoneShortage.in(new Layout(config), dc, _ -> true);
   }
 
-  private static void refuse(List<ZoneRisk> risks, String remedy) {
-    if (!risks.isEmpty()) {
+  private static void refuse(List<ZoneShortage> shortages, String remedy) {
+    if (!shortages.isEmpty()) {
       throw Failure.usage(
-          risks.stream()
-              .map(ZoneRisk::text)
+          shortages.stream()
+              .map(ZoneShortage::text)
               .collect(
                   Collectors.joining(
                       "; ", "the loss of one zone would then not be survived: ", remedy)));

@@ -318,6 +318,43 @@ class ZonesTest {
   }
 
   @Test
+  void aClusterThatIsUnsafeMayGetBetterButNoWorse() {
+    List<String> hosts =
+        List.of(
+            "l east 4 list zone=a",
+            "a1 east 4 gateway,log,control,row zone=a",
+            "a2 east 4 log,control,row zone=a",
+            "a3 east 4 log,row zone=a",
+            "b1 east 4 gateway,log,control,row zone=b");
+    ClusterConfig inTwo =
+        ZoneChanges.name(
+            deploy(hosts.stream().map(line -> line.replaceAll(" zone=.", "")).toList()),
+            Machine.parse("hosts", hosts));
+    ClusterConfig inOne = NodeChanges.setDrained(inTwo, List.of("b1"), true);
+    ZoneChanges.requireAsSafe(inOne, inTwo, "");
+    ZoneChanges.requireAsSafe(inTwo, NodeChanges.setDrained(inTwo, List.of("a3"), true), "");
+    assertThatThrownBy(() -> ZoneChanges.requireAsSafe(inTwo, inOne, ""))
+        .hasMessageContaining("only in zone a, and must");
+    assertThatThrownBy(() -> ZoneChanges.requireAsSafe(inTwo, withStoreIn("aab", inTwo), ""))
+        .hasMessageContaining("nodes of row store 1 are only in zone a and zone b");
+
+    Layout moved = new Layout(withStoreIn("abc", inTwo));
+    assertThat(ZoneRisk.in(moved, Dc.EAST, List.of(moved.rowNodes(Dc.EAST, 0))))
+        .anyMatch(risk -> risk.role() == Role.ROW);
+    assertThat(ZoneRisk.in(moved, Dc.EAST, List.of(moved.ofRowStore(1).rowNodes(Dc.EAST, 0))))
+        .as("once the first row store is freed")
+        .noneMatch(risk -> risk.role() == Role.ROW);
+  }
+
+  private static ClusterConfig withStoreIn(String zones, ClusterConfig config) {
+    List<Machine> machines =
+        IntStream.range(0, zones.length())
+            .mapToObj(i -> Machine.parse("new" + i + " east 4 zone=" + zones.charAt(i)))
+            .toList();
+    return RowStoreChanges.add(config, machines, 4, 0);
+  }
+
+  @Test
   void aRunningNodeRefusesOtherFirstSeats() {
     List<String> hosts = new ArrayList<>(SMALLEST);
     hosts.add("d east 4 log zone=a");

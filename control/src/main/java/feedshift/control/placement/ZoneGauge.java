@@ -43,8 +43,6 @@ public final class ZoneGauge {
             .filter(shard -> shard.holders().length > 0);
     List<int[]> copies =
         Stream.concat(latest.shards().stream(), ofSource).map(ShardStatus::rows).toList();
-    return ZoneRisk.ofMachines(layout, dc).size()
-        + ZoneRisk.ofSeats(layout, dc).size()
-        + ZoneRisk.ofCopies(layout, dc, copies).size();
+    return ZoneRisk.in(layout, dc, copies).size();
   }
 }

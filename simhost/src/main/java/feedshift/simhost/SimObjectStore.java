@@ -31,10 +31,10 @@ public final class SimObjectStore {
 
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private final Map<String, Set<Integer>> readers = new TreeMap<>();
-  private final Map<String, Long> writtenAt = new TreeMap<>();
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
   private String location = "first";
+  private String garbledKey = "";
   private int readsInThisTask;
   private int mostReadsInATask;
 
@@ -79,6 +79,11 @@ public final class SimObjectStore {
     object(key)[position] ^= -1;
   }
 
+  /** As {@link State#GARBLES_READS}, for one object alone. */
+  public void garbleReadsOf(String key) {
+    garbledKey = key;
+  }
+
   public void delete(String key) {
     objects.remove(key);
   }
@@ -102,7 +107,14 @@ public final class SimObjectStore {
         }
         if (state != State.DROPS_WRITES) {
           objects.put(key, bytes);
-          writtenAt.put(key, host.wallMillis());
+        }
+      }
+
+      @Override
+      public void putIfAbsent(String key, Source content, long size) {
+        requireUp();
+        if (!objects.containsKey(key)) {
+          put(key, content, size);
         }
       }
 
@@ -116,7 +128,7 @@ public final class SimObjectStore {
           throw new DamagedData(key + " is missing");
         }
         System.arraycopy(bytes, (int) position, into, offset, length);
-        if (state == State.GARBLES_READS) {
+        if (state == State.GARBLES_READS || key.equals(garbledKey)) {
           into[offset + length / 2] ^= -1;
         }
       }
@@ -126,7 +138,7 @@ public final class SimObjectStore {
         requireUp();
         String next = objects.higherKey(after);
         return next != null && next.startsWith(folder + "/") && state != State.HIDES_OBJECTS
-            ? List.of(new Listed(next, size(next), writtenAt.getOrDefault(next, 0L)))
+            ? List.of(new Listed(next, size(next)))
             : List.of();
       }
 

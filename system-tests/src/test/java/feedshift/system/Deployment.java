@@ -171,6 +171,19 @@ final class Deployment implements AutoCloseable {
         .withToken(token("app_token"));
   }
 
+  /** Those of both data centers. */
+  List<Gateway> gateways() {
+    return file().findValuesAsString("url").stream()
+        .map(url -> new Gateway(https, URI.create(url), Map.of()).withToken(token("app_token")))
+        .toList();
+  }
+
+  /** Stops all nodes as systemd does. {@link #supervise} starts them again. */
+  void stopAll() {
+    processes.values().forEach(Process::destroy);
+    processes.values().forEach(process -> process.onExit().join());
+  }
+
   /** What Prometheus would scrape from all nodes. */
   String metrics() throws IOException {
     StringBuilder all = new StringBuilder();

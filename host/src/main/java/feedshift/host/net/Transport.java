@@ -1,15 +1,18 @@
 package feedshift.host.net;
 
 import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Layout;
 import feedshift.host.os.Threads;
 import feedshift.host.tls.Encryption;
+import feedshift.runtime.Loop;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** What all connections of one process share. */
 public final class Transport implements AutoCloseable {
@@ -21,18 +24,29 @@ public final class Transport implements AutoCloseable {
   private final long ownMachine;
   private final Threads threads;
   private final Handshake handshake;
+  private final PeerReleases releases;
   private final Encryption encryption;
   private final Traffic traffic = new Traffic();
   private final ThreadPoolExecutor chores;
   private final ThreadPoolExecutor lookUpThreads;
   private final Names names;
 
-  public Transport(Layout layout, int self, Threads threads) {
+  /**
+   * @param newest the version of this process's release
+   * @param newLoop makes a loop of this transport
+   */
+  public Transport(
+      Layout layout,
+      int self,
+      Threads threads,
+      ClusterVersion newest,
+      Function<Transport, Loop> newLoop) {
     this.layout = layout;
     this.self = self;
     this.threads = threads;
     ownMachine = self == TOOL ? 0 : layout.machineOf(self);
-    handshake = new Handshake(layout.config().secret());
+    handshake = new Handshake(layout.config().secret(), newest);
+    releases = new PeerReleases(layout, newest, () -> newLoop.apply(this));
     encryption = new Encryption(layout.config(), self != TOOL && layout.node(self).servesHttps());
     chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
     lookUpThreads = threads.growingPool("look-up");
@@ -53,6 +67,10 @@ public final class Transport implements AutoCloseable {
 
   public Handshake handshake() {
     return handshake;
+  }
+
+  public PeerReleases releases() {
+    return releases;
   }
 
   public Encryption encryption() {

@@ -1,10 +1,10 @@
 package feedshift.simulation;
 
-import java.util.List;
 import feedshift.cli.cluster.LogPlanner;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.core.placement.ZoneRisk;
+import java.util.List;
 
 /** Does what {@code zones name}, {@code zones mend} and {@code nodes rebalance} do. */
 final class ZonesChore implements Chore {

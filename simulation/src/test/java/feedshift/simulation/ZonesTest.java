@@ -3,24 +3,24 @@ package feedshift.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import feedshift.core.config.ClusterConfig.Node;
-import java.util.stream.IntStream;
-import java.util.random.RandomGenerator;
-import feedshift.cli.cluster.NodeChanges;
 import feedshift.cli.cluster.FileEdits;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.EnumSet;
-import java.util.Comparator;
-import java.util.ArrayList;
+import feedshift.cli.cluster.NodeChanges;
 import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +32,18 @@ class ZonesTest {
   /** Four log nodes, five row nodes and two hubs, in three zones. */
   private static final Shape UNEVEN =
       new Shape(
-              4, 4, 4, 5, 1, false, 2, 64 << 10, 25, Duration.ofMillis(60), Duration.ofMillis(1), Duration.ofMillis(20))
+              4,
+              4,
+              4,
+              5,
+              1,
+              false,
+              2,
+              64 << 10,
+              25,
+              Duration.ofMillis(60),
+              Duration.ofMillis(1),
+              Duration.ofMillis(20))
           .with(new Shape.Scale(1, 0, 0, 2));
 
   private static void loseEachZoneInTurn(UnaryOperator<ClusterConfig> file) {
@@ -120,10 +131,13 @@ class ZonesTest {
     return seeds;
   }
 
-  /** The odd seeds name and mend their zones meanwhile. The runs are long, so they go side by side. */
+  /**
+   * The odd seeds name and mend their zones meanwhile. The runs are long, so they go side by side.
+   */
   @Test
   void everyPromiseHoldsBesideEachProcedure() {
-    List<Long> seeds = Stream.of(0, 1).flatMap(parity -> seedsForAllProcedures(parity).stream()).toList();
+    List<Long> seeds =
+        Stream.of(0, 1).flatMap(parity -> seedsForAllProcedures(parity).stream()).toList();
     assertThat(seeds.parallelStream().map(seed -> Trial.random(seed).cluster.diary.counts()))
         .allMatch(ZonesTest::hasLostAZone)
         .anyMatch(counts -> counts.containsKey("clusters that named their zones"));

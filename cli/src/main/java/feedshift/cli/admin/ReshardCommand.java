@@ -1,11 +1,11 @@
 package feedshift.cli.admin;
 
-import feedshift.cli.cluster.ZoneFlags;
 import feedshift.cli.cluster.LocalFolder;
 import feedshift.cli.cluster.LocalPlan;
 import feedshift.cli.cluster.Probe;
 import feedshift.cli.cluster.RowStoreChanges;
 import feedshift.cli.cluster.Target;
+import feedshift.cli.cluster.ZoneFlags;
 import feedshift.cli.console.Deadline;
 import feedshift.cli.console.Failure;
 import feedshift.cli.local.LocalCluster;
@@ -85,7 +85,10 @@ public final class ReshardCommand implements Callable<Integer> {
     Set<Integer> serving = storesAtRest(dcs);
     if (!isAddedAlready(config, machines, serving)) {
       UnaryOperator<ClusterConfig> add = addition(dcs, machines);
-      config = target.edit(before -> RowStoreChanges.retireAllBut(add.apply(before), dcs, serving), zoneFlags::guard);
+      config =
+          target.edit(
+              before -> RowStoreChanges.retireAllBut(add.apply(before), dcs, serving),
+              zoneFlags::guard);
     }
     int rowStore = config.reshards().size();
     List<Node> nodes = RowStoreChanges.activeNodes(config, rowStore);

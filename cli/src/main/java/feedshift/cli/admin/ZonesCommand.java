@@ -100,7 +100,13 @@ public final class ZonesCommand {
     inventory.take(dc); // which learns where the seats are
     Layout layout = inventory.layout();
     return ZoneRisk.in(layout, dc, copies(layout, status)).stream()
-        .map(risk -> "Unsafe: " + risk.text() + ". " + (risk.needsMachines() ? howToGetMachines(risk.role()) : howToMove(layout.config(), dc, risk.role())))
+        .map(risk ->
+            "Unsafe: "
+                + risk.text()
+                + ". "
+                + (risk.needsMachines()
+                    ? howToGetMachines(risk.role())
+                    : howToMove(layout.config(), dc, risk.role())))
         .toList();
   }
 

@@ -42,7 +42,9 @@ public final class ZoneChanges {
     refuse(config.dcs().stream().flatMap(dc -> shortages(config, dc).stream()).toList(), "");
   }
 
-  /** Refuses an edit that leaves some nodes in too few zones, unless they were in no more before. */
+  /**
+   * Refuses an edit that leaves some nodes in too few zones, unless they were in no more before.
+   */
   static void requireAsSafe(ClusterConfig before, ClusterConfig after, String remedy) {
     List<ZoneShortage> fresh = new ArrayList<>();
     for (Dc dc : after.dcs()) {

@@ -1,16 +1,16 @@
 package feedshift.core.placement;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.core.config.Zones;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One reason why a data center with named zones would not survive the loss of one of them.
@@ -37,7 +37,9 @@ public record ZoneRisk(Role role, String text, boolean needsMachines) {
             .collect(Collectors.toSet());
     List<ZoneShortage> shortages = ZoneShortage.in(layout, dc, rowStores::contains);
     Stream<ZoneRisk> ofPlaces =
-        Stream.concat(ofSeats(layout, dc).stream(), ofGroups(layout, dc, Role.ROW, "shards", shards).stream())
+        Stream.concat(
+                ofSeats(layout, dc).stream(),
+                ofGroups(layout, dc, Role.ROW, "shards", shards).stream())
             .filter(risk -> shortages.stream().noneMatch(first -> first.role() == risk.role));
     return Stream.concat(
             shortages.stream().map(it -> new ZoneRisk(it.role(), it.text(), true)), ofPlaces)
@@ -74,7 +76,8 @@ public record ZoneRisk(Role role, String text, boolean needsMachines) {
             new ZoneRisk(
                 role,
                 "%d of the %s's %d %s have fewer than two replicas outside zone %s"
-                    .formatted(zone.getValue(), dc, groups.size(), what, zone.getKey()), false))
+                    .formatted(zone.getValue(), dc, groups.size(), what, zone.getKey()),
+                false))
         .toList();
   }
 }

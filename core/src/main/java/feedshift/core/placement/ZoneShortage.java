@@ -42,7 +42,8 @@ public record ZoneShortage(Role role, String nodes, List<String> zones) {
               .filter(node -> role != Role.LOG || !config.isLogDrained(layout.node(node)));
       all.add(of(layout, dc, role, role + " nodes", nodes));
     }
-    for (int number : IntStream.rangeClosed(0, layout.newestRowStore()).filter(rowStores).toArray()) {
+    for (int number :
+        IntStream.rangeClosed(0, layout.newestRowStore()).filter(rowStores).toArray()) {
       Layout store = layout.ofRowStore(number);
       String name = number == 0 ? "row nodes" : "nodes of row store " + number;
       boolean isSplit = store.sharding().isSplit();
@@ -58,7 +59,9 @@ public record ZoneShortage(Role role, String nodes, List<String> zones) {
 
   private static ZoneShortage of(Layout layout, Dc dc, Role role, String what, IntStream nodes) {
     return new ZoneShortage(
-        role, "the " + dc + "'s " + what, nodes.mapToObj(layout::zoneOf).distinct().sorted().toList());
+        role,
+        "the " + dc + "'s " + what,
+        nodes.mapToObj(layout::zoneOf).distinct().sorted().toList());
   }
 
   /** Whether an earlier shortage was of the same nodes, and at least as bad. */

@@ -5,7 +5,6 @@ import feedshift.cli.cluster.Target;
 import feedshift.cli.console.Deadline;
 import feedshift.cli.console.Failure;
 import feedshift.core.api.DcState;
-import feedshift.core.api.PeerCount;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import java.time.Duration;
@@ -50,7 +49,7 @@ public final class AbandonCommand implements Callable<Integer> {
       if (before.isServing() && before.peerLineage() == 0) {
         RefillCommand.requireExpectsAJoin(target, survivor);
       }
-      if (!Deadline.after(WAIT).await(() -> tryToAbandon(probe, before))) {
+      if (!Deadline.after(WAIT).await(() -> tryToAbandon(probe))) {
         throw whyNot(probe);
       }
     }
@@ -60,15 +59,10 @@ public final class AbandonCommand implements Callable<Integer> {
     return 0;
   }
 
-  private boolean tryToAbandon(Probe probe, DcState before) {
+  private boolean tryToAbandon(Probe probe) {
     isHeard = probe.abandonPeerOf(gone.other());
-    boolean awaitsRecord =
-        DcState.isAbandoned(before.peerLineage())
-            && (!isHeard || probe.callOffRefillsFrom(gone.other(), before));
     DcState state = probe.state(gone.other());
-    return state != null
-        && state.hasGoneOnAlone()
-        && !(awaitsRecord && PeerCount.of(state.version()) == PeerCount.of(before.version()));
+    return state != null && state.hasGoneOnAlone();
   }
 
   private Failure whyNot(Probe probe) {
@@ -85,7 +79,7 @@ public final class AbandonCommand implements Callable<Integer> {
               .formatted(gone.other(), gone));
     }
     return Failure.failed(
-        "the %s still serves, takes writes or has begun a refill, so it is left alone. Stop its nodes first. The %s must also run this release, and be through any backlog of those events"
+        "the %s still serves or takes writes, so it is left alone. Stop its nodes first. The %s must also run this release, and be through any backlog of those events"
             .formatted(gone, gone.other()));
   }
 }

@@ -53,8 +53,7 @@ public final class PeerApi {
    * @param stoppedMillis how long ago it saw its data center stop, or 0 if it has not seen that
    * @param callersViews the caller's side's, as it has them on record
    * @param isFollower whether it does not lead, and so may lack the newest records
-   * @param countsPeers whether its release keeps a {@code PeerCount} and seals the order of a
-   *     refill
+   * @param countsPeers always true, for release 0.9.3
    */
   public record Introduction(
       Origin origin,

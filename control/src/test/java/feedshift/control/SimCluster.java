@@ -17,7 +17,6 @@ import feedshift.core.api.LogApi;
 import feedshift.core.api.StoreApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
-import feedshift.core.config.NodeApi;
 import feedshift.core.config.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.LeaderFinder;
@@ -105,11 +104,6 @@ final class SimCluster {
     host.serve(
         StoreApi.BUCKET,
         (_, query) -> CompletableFuture.completedFuture(store.bucket(query.shard())));
-    host.serve(
-        NodeApi.INFO,
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                new NodeApi.Info(true, 0, 0, 0, 0, 0, 0, store.release)));
     Loop loop = host.newLoop("store");
     LeaderFinder finder =
         new LeaderFinder(LAYOUT.nodes(LAYOUT.node(store.node).dc(), Role.CONTROL));

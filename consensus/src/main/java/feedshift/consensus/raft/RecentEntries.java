@@ -58,7 +58,9 @@ final class RecentEntries implements StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return new Entry(log.last().index() + 1, raft.get().term(), log.committed(), true, new byte[0]);
+    Position last = log.last();
+    int termBefore = group.namesTermBefore().getAsBoolean() ? last.term() : 0;
+    return Entry.opening(last.index() + 1, raft.get().term(), log.committed(), termBefore);
   }
 
   @Override

@@ -12,7 +12,6 @@ public final class RecordCursor {
   private static final int TERM = 16;
   private static final int COMMITTED = 20;
   private static final int BODY_CHECKSUM = 28;
-  private static final int INTERNAL_LENGTH = -1;
   private static final int FIRST_READ_BYTES = SparseIndex.SPACING_BYTES + 4096;
   private static final int LARGEST_READ_BYTES = 384 << 10;
 
@@ -32,7 +31,7 @@ public final class RecordCursor {
     int start = out.size();
     byte[] body = entry.bytes();
     out.putInt(0)
-        .putInt(entry.internal() ? INTERNAL_LENGTH : body.length)
+        .putInt(entry.internal() ? ~entry.termBefore() : body.length)
         .putLong(entry.index())
         .putInt(entry.term())
         .putLong(entry.committed())
@@ -49,6 +48,13 @@ public final class RecordCursor {
     return segment.read(offset, found, HEADER_BYTES) == HEADER_BYTES
         && (Arrays.equals(found, 0, LENGTH, due.array(), 0, LENGTH)
             || Arrays.equals(found, LENGTH, HEADER_BYTES, due.array(), LENGTH, HEADER_BYTES));
+  }
+
+  /** {@link #impliedTermBefore()} of the record with an index, if its header lies at an offset. */
+  static int impliedTermBefore(Records segment, long offset, long index) {
+    RecordCursor cursor = new RecordCursor(segment, offset);
+    cursor.readBytes = HEADER_BYTES;
+    return cursor.hasHeader() && cursor.index() == index ? cursor.impliedTermBefore() : 0;
   }
 
   private static int headerChecksum(byte[] bytes, int start) {
@@ -94,7 +100,17 @@ public final class RecordCursor {
   }
 
   public boolean isInternal() {
-    return Bytes.getInt(buffer, at() + LENGTH) == INTERNAL_LENGTH;
+    return Bytes.getInt(buffer, at() + LENGTH) < 0;
+  }
+
+  /** As in {@link Entry}. An internal record has no body, so its length field holds this. */
+  private int termBefore() {
+    return isInternal() ? ~Bytes.getInt(buffer, at() + LENGTH) : 0;
+  }
+
+  /** The term that the record before this one must have, or 0 if this one does not show it. */
+  int impliedTermBefore() {
+    return isInternal() ? termBefore() : term();
   }
 
   public int length() {
@@ -111,7 +127,7 @@ public final class RecordCursor {
 
   public Entry toEntry() {
     byte[] body = Arrays.copyOfRange(buffer, bodyAt(), bodyAt() + length());
-    return new Entry(index(), term(), committed(), isInternal(), body);
+    return new Entry(index(), term(), committed(), isInternal(), body, termBefore());
   }
 
   public void nextRecord() {

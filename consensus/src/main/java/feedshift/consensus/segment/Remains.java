@@ -1,6 +1,7 @@
 package feedshift.consensus.segment;
 
 import feedshift.consensus.segment.SegmentLog.Damage;
+import feedshift.runtime.DamagedData;
 import java.util.List;
 
 /**
@@ -19,47 +20,32 @@ public final class Remains {
     long offset = damage.offset();
     for (int place = 0; place < offered.size(); place++) {
       Entry entry = offered.get(place);
-      if (RecordCursor.hasPartOfHeader(damage.segment(), offset, entry)) {
+      long end = offset + entry.size();
+      if (RecordCursor.hasPartOfHeader(damage.segment(), offset, entry)
+          || entry.term() == termOfRecordEndingAt(log, damage.segment(), entry.index(), end)) {
         proven = place + 1;
       }
-      offset += entry.size();
+      offset = end;
     }
-    return proven == 0 && leavesNoOtherTerm(log, damage, offered, offset)
-        ? offered
-        : offered.subList(0, proven);
+    return offered.subList(0, proven);
   }
 
   /**
-   * Whether the entries fill the gap exactly, with terms between those on both sides. That proves
-   * nothing by itself, but tells most entries of an old disk from the right ones.
+   * The term of a record, as what follows it shows, or 0. The next record is of the same term
+   * unless it opens another, and then it names this one. The log remembers its last term.
    */
-  public static boolean fit(SegmentLog log, Damage damage, List<Entry> offered) {
-    Entry last = offered.getLast();
-    long end = damage.offset() + offered.stream().mapToLong(Entry::size).sum();
-    RecordCursor next = new RecordCursor(damage.segment(), end);
-    boolean endsRight;
-    if (next.holds(last.index() + 1)) {
-      // Only an internal record begins a term.
-      endsRight = next.isInternal() ? last.term() <= next.term() : last.term() == next.term();
-    } else {
-      boolean endsLog = last.index() == log.last().index();
-      endsRight =
-          end == damage.segment().size()
-              && (endsLog ? last.term() == log.last().term() : last.term() <= log.last().term());
+  private static int termOfRecordEndingAt(SegmentLog log, Segment segment, long index, long end) {
+    if (index == log.last().index()) {
+      return end == segment.size() ? log.last().term() : 0;
     }
-    return endsRight && offered.getFirst().term() >= log.termAt(damage.index() - 1);
-  }
-
-  /**
-   * With no header left, the records on both sides may show that no term began in between. It would
-   * have begun with an empty record, and its number would lie between theirs.
-   */
-  private static boolean leavesNoOtherTerm(
-      SegmentLog log, Damage damage, List<Entry> offered, long endOffset) {
-    Entry last = offered.getLast();
-    RecordCursor next = new RecordCursor(damage.segment(), endOffset);
-    return next.holds(last.index() + 1)
-        && last.term() == log.termAt(damage.index() - 1)
-        && (offered.size() == 1 || next.term() == last.term() + (next.isInternal() ? 1 : 0));
+    if (index < log.lastIndexOf(segment)) {
+      return RecordCursor.impliedTermBefore(segment, end, index + 1);
+    }
+    try {
+      // A file that has lost its end is shorter than its records.
+      return end >= segment.size() ? log.impliedTermBefore(index + 1) : 0;
+    } catch (DamagedData nextFileToo) {
+      return 0; // That record has been reported, and is mended first.
+    }
   }
 }

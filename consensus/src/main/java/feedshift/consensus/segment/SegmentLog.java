@@ -383,6 +383,11 @@ public final class SegmentLog {
     return index == 0 ? 0 : seek(segmentOf(index), index).term();
   }
 
+  /** The term that a record implies for the one before it, or 0. Its body may be damaged. */
+  int impliedTermBefore(long index) {
+    return seek(segmentOf(index), index).impliedTermBefore();
+  }
+
   public List<Entry> entries(long from, long through) {
     List<Entry> entries = new ArrayList<>();
     read(from, through, record -> entries.add(record.toEntry()));

@@ -19,7 +19,7 @@ class ClosedLogTest {
     SegmentLog log = new SegmentLog(disk, 300, _ -> {});
     log.settle();
     for (int index = 1; index <= 9; index++) {
-      log.append(List.of(new Entry(index, 1, index - 1, false, new byte[70])));
+      log.append(List.of(new Entry(index, 1, index - 1, new byte[70])));
     }
     log.sync();
   }

@@ -39,7 +39,7 @@ class FillerTest {
   private static Entry entry(long index, int term) {
     byte[] body = new byte[RECORD_BYTES - RecordCursor.HEADER_BYTES];
     new SplittableRandom(index * term).nextBytes(body);
-    return new Entry(index, term, Math.max(0, index - 20), false, body);
+    return new Entry(index, term, Math.max(0, index - 20), body);
   }
 
   private static void append(SegmentLog log, long through, int term) {

@@ -43,7 +43,7 @@ class SegmentEditTest {
   private static Entry entry(long index, int term) {
     byte[] body = new byte[20_000 + (int) index];
     new SplittableRandom(index * term).nextBytes(body);
-    return new Entry(index, term, Math.max(0, index - 3), false, body);
+    return new Entry(index, term, Math.max(0, index - 3), body);
   }
 
   private static byte[] edited(long index) {

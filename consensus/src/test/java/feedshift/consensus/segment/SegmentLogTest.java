@@ -33,7 +33,7 @@ class SegmentLogTest {
       byte[] body = new byte[random.nextInt(random.nextInt(50) == 0 ? 50_000 : 1000)];
       random.nextBytes(body);
       long index = log.last().index() + 1;
-      entries.add(new Entry(index, term, Math.max(0, index - 150), false, body));
+      entries.add(new Entry(index, term, Math.max(0, index - 150), body));
       log.append(List.of(entries.getLast()));
     }
     log.sync();
@@ -104,8 +104,8 @@ class SegmentLogTest {
   void aBadSectorThatReachesIntoTheUncommittedTailIsMended() {
     SimDisk disk = new SimDisk();
     SegmentLog log = open(disk);
-    Entry committed = new Entry(1, 1, 0, false, new byte[100]);
-    log.append(List.of(committed, new Entry(2, 1, 1, false, new byte[2000])));
+    Entry committed = new Entry(1, 1, 0, new byte[100]);
+    log.append(List.of(committed, new Entry(2, 1, 1, new byte[2000])));
     log.sync();
     log = open(disk);
     disk.failReads(Segment.nameOf(1, Segment.SUFFIX), 0, 512);

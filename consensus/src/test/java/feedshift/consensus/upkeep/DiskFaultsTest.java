@@ -26,7 +26,7 @@ class DiskFaultsTest {
       byte[][] tails = {new byte[5000], new byte[777], null};
       world.random().nextBytes(tails[1]);
       ByteWriter record = new ByteWriter();
-      RecordCursor.encode(new Entry(group.lastIndex() + 1, 9, 0, false, new byte[900]), record);
+      RecordCursor.encode(new Entry(group.lastIndex() + 1, 9, 0, new byte[900]), record);
       tails[2] = Arrays.copyOf(record.array(), 500);
       for (int node : TestGroup.MEMBERS) {
         world.kill(node);

@@ -91,7 +91,7 @@ class UpkeepTest {
   private static void append(SegmentLog log, int count) {
     for (int i = 0; i < count; i++) {
       long index = log.last().index() + 1;
-      log.append(List.of(new Entry(index, 1, index, false, new byte[1 << 20])));
+      log.append(List.of(new Entry(index, 1, index, new byte[1 << 20])));
     }
     log.sync();
   }

@@ -2,6 +2,7 @@ package feedshift.runtime;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Decides how long a failed read is repeated before it counts as damage. Storage that several nodes
@@ -12,9 +13,6 @@ public final class ReadPatience {
   private static final String PROBE = "read-probe";
   private static final long NANOS_ON_A_WORKING_DISK = Duration.ofSeconds(10).toNanos();
   private static final long MOST_NANOS = Duration.ofHours(1).toNanos();
-
-  /** With less, a failed probe says nothing about the disk's reads. */
-  private static final long ROOM_FOR_PROBE = 1 << 20;
 
   private final Host host;
   private final Disk top;
@@ -51,20 +49,21 @@ public final class ReadPatience {
   }
 
   /**
-   * Reads a new file back in both ways. It is written past the page cache, so the disk is asked.
+   * Has the device itself save a page and give it back. A direct call would prove nothing, since
+   * one that fails is repeated through the page cache, which works without the device.
    */
   private boolean diskWorks() {
+    byte[] page = new byte[DiskFile.PAGE_BYTES];
+    Arrays.fill(page, (byte) 1); // Some storage keeps no page of zeros.
     synchronized (top) {
       try {
-        if (top.freeBytes() >= ROOM_FOR_PROBE) {
-          byte[] page = new byte[DiskFile.PAGE_BYTES];
-          try (DiskFile probe = top.open(PROBE)) {
-            probe.writeUncached(0, page, 0, page.length);
-            probe.readUncached(0, page, 0, page.length);
-            probe.read(0, page, 0, page.length);
-          }
-          top.delete(PROBE);
+        try (DiskFile probe = top.open(PROBE)) {
+          probe.write(0, page, 0, page.length);
+          probe.sync();
+          probe.evict();
+          probe.read(0, page, 0, page.length);
         }
+        top.delete(PROBE);
         return true;
       } catch (UncheckedIOException _) {
         return false;

@@ -125,6 +125,11 @@ final class ChannelFile implements DiskFile {
   }
 
   @Override
+  public void evict() {
+    Linux.dropCachedPages(path);
+  }
+
+  @Override
   public void discard(long position, long length) {
     Linux.punchHole(path, position, length);
   }

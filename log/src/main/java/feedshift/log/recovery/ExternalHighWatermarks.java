@@ -6,6 +6,7 @@ import feedshift.log.partition.Partition;
 import feedshift.log.partition.StreamChecksum;
 import feedshift.runtime.Refused;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,19 @@ public final class ExternalHighWatermarks {
   /** Whether control has been heard, and nobody knows of more than a log that ends here. */
   public boolean confirm(LogPoint end) {
     return hasHeardControl && objectionTo(end) == null;
+  }
+
+  /** The same on another thread. The end is read last, or a sound log could seem to trail. */
+  public boolean confirmGrowing(Supplier<LogPoint> end) {
+    if (!hasHeardControl || hasDiverged()) {
+      return false;
+    }
+    long seen = furthest.get();
+    return partition.homePosition(end.get().place()) >= seen;
+  }
+
+  public boolean hasHeardControl() {
+    return hasHeardControl;
   }
 
   boolean hasDiverged() {

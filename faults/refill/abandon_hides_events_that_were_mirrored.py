@@ -1,4 +1,4 @@
-"""The west loses its control nodes, and goes on saving writes, which the east mirrors. Then the rest of the west dies, and is abandoned.
+"""The west loses its control nodes, and goes on saving writes, which the east mirrors. Then the rest of the west dies, and is abandoned with `--show-rest`.
 The east has those events on its disks, but never shows them, and `export` leaves them out and exits with 0. A refill from empty disks proves that it had them.
 
 Right: the east "lacks only the events that had not been mirrored". Control: the west's control nodes die with the others.
@@ -25,7 +25,7 @@ def body(bin, control):
         write(c, "w1", [checkin(5, id) for id in SAVED] + [delete(5, 20, 1)])
         time.sleep(4)
         c.stop(*west)
-        c.must("abandon", "--dc", "west")
+        c.must("abandon", "--dc", "west", "--show-rest")
         is_shown = until(lambda: posts(c, "e1", 5)[1] == SAVED, 10)
         export = c.run("export", "--dc", "east")
         exported = sum("actor" in json.loads(line) for line in export.stdout.splitlines())

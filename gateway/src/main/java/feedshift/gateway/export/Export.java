@@ -34,6 +34,8 @@ public final class Export implements VisibleCuts.Reader {
   public static final String PATH = "/v1/admin/export";
   public static final List<String> PARAMETERS = List.of("dc", "since", "scope");
 
+  public static final String HELD_BACK_HEADER = "Feedshift-Held-Back";
+
   private static final Duration CUT_DEADLINE = Duration.ofSeconds(5);
 
   private final ReadContext reads;
@@ -162,6 +164,10 @@ public final class Export implements VisibleCuts.Reader {
                 "application/x-ndjson", new ExportStream(node, exchange.loop(), from, cut, lines))
             .with("Feedshift-Cut", Long.toString(cut.number()))
             .with("Feedshift-Position", position);
+    long heldBack = node.heldBackBy(cut);
+    if (heldBack > 0) {
+      response = response.with(HELD_BACK_HEADER, Long.toString(heldBack));
+    }
     exchange.send(isLocal ? node.freshness().mark(response, start) : response);
   }
 

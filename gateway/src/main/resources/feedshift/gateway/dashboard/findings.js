@@ -15,7 +15,7 @@ export function findings(dc) {
     return [...(dc.hasGateway ? aboutFailures(dc, " at one gateway") : []), silence, ...(dc.knowsNodes ? aboutNodes(dc, "bad") : [])];
   }
   if (!dc.status) return [];
-  const all = [...aboutListStore(dc), ...aboutFailures(dc, ""), ...aboutDelays(dc), ...aboutShards(dc), ...aboutNodes(dc, "warn")];
+  const all = [...aboutHeldEvents(dc), ...aboutListStore(dc), ...aboutFailures(dc, ""), ...aboutDelays(dc), ...aboutShards(dc), ...aboutNodes(dc, "warn")];
   return all.length > 0 ? all : [allIsWell(dc.status)];
 }
 
@@ -23,6 +23,13 @@ export const wayBackFromAbandon = ({ name }) =>
   `The other data center goes on without the ${name}. To bring it back, start its nodes and run: feedshift refill --dc ${name}`;
 
 const finding = (tone, kind, headline, text) => ({ tone, kind, headline, text });
+
+function* aboutHeldEvents({ status: { abandoned, held_back } }) {
+  if (held_back > 0) {
+    const text = `${held_back} events of the ${abandoned} wait for earlier ones. If those are gone for good, run: feedshift abandon --show-rest`;
+    yield finding("warn", "held-back", "Events are held back", text);
+  }
+}
 
 function* aboutListStore(dc) {
   const { refusal, fullness, kept_fullness, given_up } = dc.status.list_store ?? {};

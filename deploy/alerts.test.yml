@@ -202,6 +202,8 @@ tests:
       - {series: 'feedshift_log_disk_left_seconds{node="b"}', values: 864000x260}
       - {series: 'feedshift_archive_down{node="a"}', values: 1x260}
       - {series: 'feedshift_archive_down{node="b"}', values: 0x260}
+      - {series: 'feedshift_archive_unclaimed{node="a"}', values: 0x200 1x60}
+      - {series: 'feedshift_archive_unclaimed{node="b"}', values: 1x260}
       - {series: 'feedshift_archive_damage_total{node="a"}', values: 0x240 1x20}
       - {series: 'feedshift_archive_damage_total{node="b"}', values: 3x260}
     promql_expr_test:
@@ -210,6 +212,7 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftLogRunningOutOfDisk", severity="ticket", node="a"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveDown", severity="ticket", node="a"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveUnclaimed", severity="ticket", node="b"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveDamaged", severity="ticket", node="a"}'}
 
   - name: the throttle stays at its floor
@@ -262,6 +265,19 @@ tests:
         eval_time: 5m
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftListStoreOverflowing", severity="page", dc="east"}'}
+
+  - name: abandon holds events back until an operator shows them
+    interval: 30s
+    input_series:
+      - {series: 'feedshift_control_held_back_events{dc="east"}', values: 12x19 0x20}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing", alertname="FeedshiftEventsHeldBack"}
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftEventsHeldBack", severity="ticket", dc="east"}'}
+      - expr: ALERTS{alertstate="firing", alertname="FeedshiftEventsHeldBack"}
+        eval_time: 15m
+        exp_samples: []
 
   - name: one list store is full, and the other is about to give up the way back
     interval: 30s

@@ -175,6 +175,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot use its archive, so its disk is filling."
           runbook: docs/runbook.md#the-archive-fails
+      - alert: FeedshiftArchiveUnclaimed
+        expr: feedshift_archive_unclaimed == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} erases no deleted text in its archive until the cluster claims that."
+          runbook: docs/runbook.md#the-archive-is-unclaimed
       - alert: FeedshiftArchiveDamaged
         expr: increase(feedshift_archive_damage_total[1h]) > 0
         labels: {severity: ticket}
@@ -218,6 +225,12 @@ groups:
         annotations:
           summary: "{{ $value }} shards in {{ $labels.dc }} cannot be rolled back, since their list copies do not fit."
           runbook: docs/runbook.md#the-list-store-is-full
+      - alert: FeedshiftEventsHeldBack
+        expr: max by (dc) (feedshift_control_held_back_events) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.dc }} holds back {{ $value }} saved events of the abandoned data center."
+          runbook: docs/runbook.md#events-are-held-back
       - alert: FeedshiftCertificateEnding
         expr: min(feedshift_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

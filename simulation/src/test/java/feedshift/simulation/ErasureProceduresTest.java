@@ -116,8 +116,11 @@ class ErasureProceduresTest {
     run.delete(WEST);
     run.app().answer(EAST, Purges.START);
     run.abandonTheWest();
+    Purges.await(run.cluster(), run.app(), EAST);
 
-    run.purgeAndSearch(EAST);
+    run.showRest();
+    Purges.await(run.cluster(), run.app(), EAST);
+    run.assertNoText(EAST);
   }
 
   @Test
@@ -263,6 +266,23 @@ class ErasureProceduresTest {
     Purges.purge(run.cluster(), run.app(), EAST);
 
     assertThat(run.filesWith("PIN")).noneMatch(file -> file.startsWith("east"));
+  }
+
+  @Test
+  void eachTextWaitsOnceAndAPostWithoutOneDoesNotWait() {
+    ErasureRun run = ErasureRun.start();
+    App app = run.app();
+    List<String> texts =
+        List.of(
+            app.review(CROWD, 1, Purges.text(1)),
+            app.edit(CROWD, 2, 1, Purges.text(2)),
+            app.edit(CROWD, 3, 1, Purges.text(3)));
+    run.cluster().cutLink();
+    Arrays.stream(Dc.values()).forEach(dc -> app.save(dc, texts));
+    run.world().heal();
+    app.save(EAST, app.review(CROWD, 4, ""), app.delete(CROWD, 5, 1), app.delete(CROWD, 6, 4));
+    run.seconds(5);
+    assertThat(run.waiting(CROWD)).isEqualTo(3);
   }
 
   @Test

@@ -92,6 +92,11 @@ record ErasureRun(SimWorld world, Cluster cluster, App app, Operator operator) {
     seconds(2);
   }
 
+  void showRest() {
+    cluster.askControl(EAST, DcApi.SHOW_REST);
+    seconds(2);
+  }
+
   void refillTheWest() {
     cluster.start(cluster.nodes(WEST));
     cluster.refill(WEST);

@@ -206,6 +206,10 @@ final class SidesStory {
     commands.abandon(gone);
     cluster.diary.count("abandonments", 1);
     run.step("the " + gone.other() + " goes on alone");
+    if (random.nextBoolean()) {
+      commands.showRest(gone);
+      run.step("the " + gone.other() + " holds nothing back");
+    }
   }
 
   /** Half of the time the side stays alone until every procedure that has begun has ended there. */
@@ -311,7 +315,6 @@ final class SidesStory {
     int[] nodes = random.nextBoolean() ? cluster.nodes(dc) : Disks.ofLogAndControl(cluster, dc);
     absences.leaves(dc);
     Disks newest = Disks.of(cluster);
-    cluster.lostClaims.beforeOldDisks(nodes);
     anyCopyOf(dc).putBack(nodes);
     cluster.world.runFor(Duration.ofMillis(random.nextInt(8000)));
 
@@ -319,7 +322,6 @@ final class SidesStory {
     List<Integer> order = new ArrayList<>(Arrays.stream(nodes).boxed().toList());
     Collections.shuffle(order, random);
     for (int node : order) {
-      cluster.lostClaims.afterOldDisk(node);
       newest.putBack(node);
       run.linger(1000);
     }

@@ -6,6 +6,7 @@ import feedshift.consensus.RaftGroups;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.ClusterFile;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.LogSeats;
@@ -105,6 +106,8 @@ public final class NodeCommand implements Callable<Integer> {
         node.port(),
         ProcessHandle.current().pid(),
         Release.NAME);
+    // The host listens at once, and must turn no peer away before the roster has been read.
+    layout.startAt(ClusterVersion.OLDEST);
     RealHost host = RealHost.endingBy(output::closeAndHalt, layout, number);
     if (flags.newCluster && FolderLabel.isNew(host.disk())) {
       requireFounders(config, node.dc());

@@ -1,15 +1,18 @@
 package feedshift.gateway.erase;
 
+import feedshift.core.api.HeldBack;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.Cut;
 import feedshift.core.api.DcState;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.Positions;
+import feedshift.core.api.RetiredStores;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.routing.LogPoll;
+import feedshift.gateway.status.StatusBoard;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;
@@ -40,6 +43,7 @@ public final class Purger {
   private static final Duration GRACE = Duration.ofMinutes(30);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration STALE_STATUS = Duration.ofSeconds(3);
   private static final int ORDER_ATTEMPTS = 8;
 
   /** Positions that both data centers showed while a cut was visible here. */
@@ -79,12 +83,20 @@ public final class Purger {
                 CompletableFuture.completedFuture(
                     new ErasureApi.GatewayReport(
                         node.exportedCuts().oldest(),
-                        RetiredStores.knownTo(node),
+                        retiredStores(),
                         /* readsShortTexts= */ true)));
     int rank = Arrays.binarySearch(layout.nodes(node.dc(), Role.GATEWAY), node.host().node());
     loop.execute(() ->
         loop.schedule(
             STAGGER.multipliedBy(Math.max(0, rank)), () -> loop.every(ROUTINE, this::round)));
+  }
+
+  /** It names none unless control has answered lately. */
+  private int[] retiredStores() {
+    StatusBoard.Seen seen = node.status().latest();
+    return seen == null || node.host().nanoTime() - seen.atNanos() > STALE_STATUS.toNanos()
+        ? new int[0]
+        : RetiredStores.in(seen.status(), layout, node.dc());
   }
 
   String obstacle() {
@@ -100,9 +112,11 @@ public final class Purger {
     long[] saved = new long[layout.streams()];
     if (node.isAlone()) {
       // An abandoned side cannot say what it has saved, but its deletes that are here count.
+      HeldBack held = node.heldBack();
       for (int partition = 0; partition < layout.partitions(); partition++) {
         int stream = layout.stream(node.dc().other(), partition);
-        saved[stream] = node.safeCut().positions()[stream];
+        saved[stream] =
+            held == null ? node.safeCut().positions()[stream] : held.mirrored()[partition];
       }
     }
     LogPoll poll = new LogPoll(layout, loop);
@@ -216,7 +230,7 @@ public final class Purger {
     nextRound.cancel();
     survey(survey -> {
       foundObstacle = "";
-      pass(raised(survey.orders(state.lineage()), survey), state);
+      pass(raised(due(survey.orders(state.lineage())), survey), state);
     });
   }
 
@@ -243,6 +257,16 @@ public final class Purger {
         held.purge(),
         held.wanted(),
         Positions.max(held.horizon(), shown.positions()));
+  }
+
+  /** A delete that is held back has no effect yet, so a purge covers it only once it is shown. */
+  ErasureApi.Orders due(ErasureApi.Orders orders) {
+    long[] wanted = orders.wanted().clone();
+    for (int partition = 0; node.hasAbandonedPeer() && partition < layout.partitions(); partition++) {
+      int stream = layout.stream(node.dc().other(), partition);
+      wanted[stream] = Math.min(wanted[stream], node.safeCut().positions()[stream]);
+    }
+    return new ErasureApi.Orders(orders.lineage(), orders.purge(), wanted, orders.horizon());
   }
 
   /** Whether a purge waits for the horizon to rise. */

@@ -7,6 +7,6 @@ import feedshift.core.api.Eras;
  * events of theirs, so no position that was used again is shown without the news of its loss.
  *
  * @param number counts these records
- * @param ownEra this side's newest in which the other is known to have served
+ * @param ownEra 0. Only release 0.9.3 reads it
  */
 public record PeerEras(long number, Eras eras, long ownEra) {}

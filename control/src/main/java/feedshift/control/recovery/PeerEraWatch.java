@@ -19,8 +19,6 @@ public final class PeerEraWatch {
   /** Time for a follower over there to learn that an era has been committed. */
   private static final long MARGIN_MILLIS = 500;
 
-  private final Layout layout;
-  private final Dc dc;
   private final ControlState ledger;
 
   /** By replica, when the last call began whose answer added nothing to the record. */
@@ -28,12 +26,7 @@ public final class PeerEraWatch {
 
   private @Nullable Eras heard;
 
-  /** Whether the other side has said that it does not serve. A silent one may be serving. */
-  private boolean isOut;
-
-  public PeerEraWatch(Layout layout, Dc dc, ControlState ledger) {
-    this.layout = layout;
-    this.dc = dc;
+  public PeerEraWatch(ControlState ledger) {
     this.ledger = ledger;
   }
 
@@ -43,7 +36,6 @@ public final class PeerEraWatch {
     boolean counts =
         own != null && own.peer() == other.origin().lineage() && other.origin().isServing();
     heard = counts ? other.eras() : null;
-    isOut = !other.origin().isServing();
 
     PeerEras recorded = ledger.peerEras();
     if (heard != null && recorded != null && !heard.addsTo(recorded.eras())) {
@@ -53,46 +45,16 @@ public final class PeerEraWatch {
 
   /** The list for sessions. It is not settled while the record lacks something. */
   public @Nullable Eras eras() {
-    PeerEras recorded = ledger.peerEras();
-    if (recorded == null) {
+    Eras known = recorded();
+    if (known == null) {
       return heard;
     }
-    if (isOut) {
-      return ended();
-    }
-    Eras known = recorded.eras();
     return heard != null && heard.addsTo(known) && known.isSettled() ? known.withUnknown() : known;
   }
 
-  /**
-   * The record, for a side that does not serve. If this one has restarted since it last did, its
-   * sessions may name events of this side that were lost then, so a last era says what was kept.
-   */
-  public @Nullable Eras ended() {
+  public @Nullable Eras recorded() {
     PeerEras recorded = ledger.peerEras();
-    Eras own = ledger.eras();
-    if (recorded == null || own == null || own.newest() == recorded.ownEra()) {
-      return recorded == null ? null : recorded.eras();
-    }
-
-    long[] kept = new long[layout.streams()];
-    Arrays.fill(kept, Era.ALL);
-    for (int partition = 0; partition < layout.partitions(); partition++) {
-      int stream = layout.stream(dc, partition);
-      kept[stream] =
-          own.all().stream()
-              .filter(era -> era.id() > recorded.ownEra())
-              .mapToLong(era -> era.kept()[stream])
-              .min()
-              .orElse(Era.ALL);
-    }
-    return recorded.eras().with(new Era(recorded.eras().newest() + 1, kept));
-  }
-
-  /** This side's newest era in which the other is known to have served, or 0. */
-  public long servedIn() {
-    PeerEras recorded = ledger.peerEras();
-    return recorded == null ? 0 : recorded.ownEra();
+    return recorded == null ? null : recorded.eras();
   }
 
   /** How long ago the record is known to have been complete, or 0. One replica alone may lag. */

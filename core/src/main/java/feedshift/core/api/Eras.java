@@ -20,8 +20,8 @@ public record Eras(List<Era> all) {
    * The time from one restart to the next.
    *
    * @param id the Unix milliseconds of its start, or more if that would not have risen
-   * @param kept for each stream, how many events it took over. After a restart of control, one more
-   *     number may follow: the other data center's newest era that was on record
+   * @param kept for each stream, how many events it took over. Stored lists may have one more
+   *     number, which nothing reads
    */
   public record Era(long id, long[] kept) {
     /** For a partition that has yet to report. It saves nothing meanwhile. */
@@ -29,6 +29,25 @@ public record Eras(List<Era> all) {
 
     /** For a stream that has gone on through the restart. */
     public static final long ALL = Long.MAX_VALUE;
+
+    private boolean keptLessThan(long[] positions) {
+      for (int stream = 0; stream < positions.length; stream++) {
+        if (kept[stream] != UNKNOWN && kept[stream] < positions[stream]) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Unlike the negation of the above, it is false while that is not known. */
+    private boolean keptAllOf(long[] positions) {
+      for (int stream = 0; stream < positions.length; stream++) {
+        if (positions[stream] > Math.max(0, kept[stream])) {
+          return false;
+        }
+      }
+      return true;
+    }
   }
 
   /** The list of a history that has lost nothing so far. */
@@ -90,28 +109,6 @@ public record Eras(List<Era> all) {
     return era != 0 && all.stream().noneMatch(each -> each.id() == era);
   }
 
-  /**
-   * Whether a mirrored position that {@link #haveLost} reports still has its event. It has if its
-   * home has not restarted since the disks that lack it were copied.
-   */
-  public boolean isKeptAtHome(long era, int stream, long position, Eras home, int streams) {
-    return !lack(era)
-        && all.stream()
-            .filter(later -> later.id() > era && later.kept()[stream] != Era.UNKNOWN)
-            .map(Era::kept)
-            .filter(kept -> position > kept[stream])
-            .allMatch(kept -> kept.length > streams && home.hasGoneOnSince(kept[streams], stream));
-  }
-
-  /** An era that has yet to say what it kept does not count, so the caller must wait for it. */
-  private boolean hasGoneOnSince(long era, int stream) {
-    return !lack(era)
-        && all.stream()
-            .filter(later -> later.id() > era)
-            .allMatch(
-                later -> later.kept()[stream] == Era.ALL || later.kept()[stream] == Era.UNKNOWN);
-  }
-
   /** The era in which a stream grew to a length, or 0 if that is not known. */
   public long thatReached(int stream, long position) {
     return all.reversed().stream()
@@ -122,16 +119,38 @@ public record Eras(List<Era> all) {
   }
 
   /**
-   * Whether a position that was given out in an era may name events that are gone. Nothing is known
-   * yet of an era after the last.
+   * Whether positions that were given out in an era may name events that are gone. Nothing is known
+   * yet of an era after the last. Every read asks, so it looks only at the later eras.
+   *
+   * @param positions one for each stream
    */
-  public boolean haveLost(long era, int stream, long position) {
-    if (position == 0 || era >= newest()) {
+  public boolean haveLost(long era, long[] positions) {
+    if (era >= newest()) {
       return false;
     }
-    return lack(era)
-        || all.stream()
-            .filter(later -> later.id() > era && later.kept()[stream] != Era.UNKNOWN)
-            .anyMatch(later -> position > later.kept()[stream]);
+    for (Era later : all.reversed()) {
+      if (later.id() == era) {
+        return false;
+      }
+      if (later.keptLessThan(positions)) {
+        return true;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * The earliest era in which positions had the same events as in the given one. Disks from before
+   * the eras in between still have those events.
+   */
+  public long firstToHold(long era, long[] positions) {
+    int index = all.size() - 1;
+    while (index >= 0 && all.get(index).id() != era) {
+      index--;
+    }
+    while (index > 0 && all.get(index).keptAllOf(positions)) {
+      index--;
+    }
+    return index < 0 ? era : all.get(index).id();
   }
 }

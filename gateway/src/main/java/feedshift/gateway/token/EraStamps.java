@@ -13,8 +13,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each home, which data center held a session's positions in its streams, and in which of its
- * {@link Eras}. A stamp is twice the era, plus 1 for the west. 0 says that it is not known.
+ * For each home, one of its {@link Eras} in which it held a session's positions in its streams. A
+ * stamp is twice the era, plus 1 if that is an era of the west. 0 says that it is not known.
+ *
+ * <p>A gateway that knows no era of the home names one of its own side, as release 0.9.3 always did.
  */
 public final class EraStamps {
   public static final long NONE = 0;
@@ -79,49 +81,40 @@ public final class EraStamps {
     return false;
   }
 
-  /** Whether any of a home's positions, which are given by partition, is known to be lost. */
-  public boolean showLoss(
-      Dc home, Layout layout, IntToLongFunction positions, Function<Dc, @Nullable Eras> erasOf) {
+  /** Whether any of a home's positions is known to be lost. All other streams have 0. */
+  public boolean showLoss(Dc home, long[] positions, Function<Dc, @Nullable Eras> erasOf) {
     long stamp = of(home);
     Eras eras = stamp == NONE ? null : erasOf.apply(holder(stamp));
-    return eras != null
-        && stamp / 2 < eras.newest()
-        && IntStream.range(0, layout.partitions())
-            .anyMatch(
-                p -> eras.haveLost(stamp / 2, layout.stream(home, p), positions.applyAsLong(p)));
+    return eras != null && eras.haveLost(stamp / 2, positions);
   }
 
-  /** Whether only a mirror has lost any of those positions. */
-  public boolean showLossOfMirrorOnly(
-      Dc home, Layout layout, IntToLongFunction positions, Function<Dc, @Nullable Eras> erasOf) {
-    if (!isBy(home.other(), home) || !showLoss(home, layout, positions, erasOf)) {
-      return false;
+  /** Names the earliest era that will do, so that disks from before a later one spoil nothing. */
+  public void backdate(Dc home, long[] positions, @Nullable Eras ofHome) {
+    if (ofHome != null && isBy(home, home)) {
+      set(home, stamp(home, ofHome.firstToHold(of(home) / 2, positions)));
     }
-    long era = of(home) / 2;
-    Eras mirrors = erasOf.apply(home.other());
-    Eras homes = erasOf.apply(home);
-    if (mirrors == null || homes == null) {
-      return false;
-    }
-    for (int partition = 0; partition < layout.partitions(); partition++) {
-      int stream = layout.stream(home, partition);
-      long position = positions.applyAsLong(partition);
-      if (!mirrors.isKeptAtHome(era, stream, position, homes, layout.streams())) {
-        return false;
-      }
-    }
-    return true;
   }
 
-  public void write(ByteWriter out) {
-    out.putVarLong(byHome[0]).putSignedVarLong(byHome[1] - byHome[0]);
+  /** Whether each stamp names an era of its own home, as a token of version 4 needs. */
+  public boolean areOfHomes() {
+    return !isBy(Dc.WEST, Dc.EAST) && !isBy(Dc.EAST, Dc.WEST);
   }
 
-  public void read(ByteReader in) {
+  /** Version 4 has the eras alone, and version 3 the stamps. */
+  public void write(int version, ByteWriter out) {
+    int shift = version >= 4 ? 1 : 0;
+    long east = byHome[0] >> shift;
+    out.putVarLong(east).putSignedVarLong((byHome[1] >> shift) - east);
+  }
+
+  public void read(int version, ByteReader in) {
     byHome[0] = TokenFormat.natural(in);
     byHome[1] = byHome[0] + in.getSignedVarLong();
-    if (byHome[1] < 0) {
-      throw new DamagedData("a negative era");
+    for (Dc home : SIDES) {
+      if (of(home) < 0 || (version >= 4 && of(home) > Long.MAX_VALUE / 2)) {
+        throw new DamagedData("an era out of range");
+      }
+      set(home, version >= 4 ? stamp(home, of(home)) : of(home));
     }
   }
 

@@ -14,7 +14,7 @@ import java.util.function.Function;
 /** The envelope of an opaque token: a kind, a version, the content and a checksum, in base64url. */
 public enum TokenFormat {
   CURSOR("cursor", 4),
-  SESSION(Session.HEADER, 3),
+  SESSION(Session.HEADER, 4),
   POSITION("since", 1),
   LIST_CURSOR("cursor", 1);
 

@@ -52,8 +52,8 @@ def post_for(c, seconds, ids):
     return sum(saved)
 
 
-def outage(bin, control, begin, end):
-    """`begin` and `end` get the cluster. The control cuts the link in their place."""
+def outage(bin, control, begin, end, settle=lambda: None):
+    """`begin` and `end` get the cluster. The control cuts the link in their place. `settle` runs before the cluster is stopped."""
     with Pinned(bin, HOSTS, "--shards", "4", "--partitions", "2", "--store", "row", heap=400) as c:
         ids, now = itertools.count(1), int(time.time() * 1000)
         fans = ((fan, 1000 + author) for author in range(AUTHORS) for fan in random.sample(range(10_000, 30_000), FOLLOWERS))
@@ -73,5 +73,6 @@ def outage(bin, control, begin, end):
             if not control:
                 end(c)
             seen, slowest, why = watch_reads(c, "eg", 25)
+            settle()
             say("the east's writes got", dict(writers.answers))
         return not failed(seen) and slowest < 2, "in the 25 s after the fault, the east's reads got %s, and the slowest took %s s %s" % (seen, slowest, why)

@@ -1,3 +1,5 @@
+Outdated: `abandon` now [holds such events back, and says so](../held-events.md), and `--show-rest` shows them in steps.
+
 # After `abandon`, mirrored events were never shown or exported
 
 ## Found by

@@ -1,6 +1,6 @@
-# `abandon` shows later events without earlier ones
+Outdated: `abandon` now [keeps the order](../held-events.md).
 
-This is open.
+# `abandon` shows later events without earlier ones
 
 ## Found by
 

@@ -1,3 +1,5 @@
+Outdated: sessions now name [their positions' home eras](../home-eras.md), and the rules below are deleted.
+
 # Copies of different times still hid a session's loss
 
 ## Found by

@@ -1,3 +1,5 @@
+Partly outdated: a purge now ends beside [events that are held back](../held-events.md), and covers them once they are shown.
+
 # After `abandon`, a purge wanted too little or too much of the gone side
 
 ## Found by

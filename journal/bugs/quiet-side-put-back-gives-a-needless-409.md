@@ -1,3 +1,5 @@
+Outdated: sessions now name [their positions' home eras](../home-eras.md), and the rules below are deleted.
+
 # A side that lost nothing gives its readers 409
 
 ## Found by

@@ -75,7 +75,9 @@ class HeldEventsTest {
     run.seconds(1);
     run.abandonTheWest();
     run.delete(EAST);
-    run.purgeAndSearch(EAST);
+    assertThat(Purges.search(cluster, EAST)).isNotEmpty();
+    Purges.purge(cluster, app, EAST);
+    assertThat(Purges.search(cluster, EAST)).isEmpty();
 
     run.showRest();
     assertThat(idsIn(EAST)).isEmpty();

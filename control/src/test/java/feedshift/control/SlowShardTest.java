@@ -14,7 +14,7 @@ class SlowShardTest {
 
   @Test
   void oneShardInTwentyThatTrailsHoldsImportsBackAndNoLiveWrite() {
-    long free = importsNanosPerPost();
+    assertThat(holdsImportsBack()).isFalse();
     StoreReport stuck = bench.store(LIST).report();
     bench.frozen.add(LIST);
     for (int step = 0; step < 36; step++) {
@@ -23,7 +23,7 @@ class SlowShardTest {
     }
 
     assertThat(bench.visible).isEqualTo(stuck.knownCut());
-    assertThat(importsNanosPerPost()).isGreaterThan(20 * free);
+    assertThat(holdsImportsBack()).isTrue();
     assertThat(bench.status().gate()).isEqualTo(FlowApi.WriteGate.OPEN);
   }
 
@@ -86,8 +86,8 @@ class SlowShardTest {
     return bench.status().gate().largestLiveNanos() < FlowApi.LARGEST_LIVE_NANOS;
   }
 
-  private long importsNanosPerPost() {
-    var report = new FlowApi.BulkReport(0, true);
-    return bench.controller.flow().paceBulk(report).nanosPerUnit()[0];
+  private boolean holdsImportsBack() {
+    FlowApi.BulkPace pace = bench.controller.flow().paceBulk(new FlowApi.BulkReport(0, true));
+    return pace.lagMillis() > pace.windowMillis();
   }
 }

@@ -240,7 +240,7 @@ final class SeatChanges {
         : "waiting for the cluster file to reach " + layout.nameOf(staleNodes.getFirst());
   }
 
-  /** A node with an older file, or of an older release, could not follow the seat. */
+  /** A node with an older file could not follow the seat. */
   private boolean isFileSpread(Loop loop) {
     long generation = layout.config().generation();
     if (spreadGeneration != generation && !isCheckingFiles) {

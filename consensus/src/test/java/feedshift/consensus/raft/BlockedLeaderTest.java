@@ -53,7 +53,7 @@ class BlockedLeaderTest {
   }
 
   @Test
-  void followersOfAnEarlierReleaseAreNoFault() {
+  void followersThatRefuseTheEchoAreNoFault() {
     world.withdraw(1, RaftApi.ECHO);
     world.withdraw(2, RaftApi.ECHO);
     run(30);

@@ -106,7 +106,7 @@ public final class PeerApi {
    * About how long a cut of the callee's takes to become readable at the caller's.
    *
    * @param isMoving whether the caller's stores work on, so that slower live batches would help it
-   * @param hasReaders whether anyone reads there. It is false from a release before 0.9.2
+   * @param hasReaders whether anyone reads there.
    */
   public record Trailing(long millis, boolean isMoving, boolean hasReaders) {}
 

@@ -209,12 +209,11 @@ public final class ShadowTrafficCheck {
     return rows & (~done | (shard.late() & fleet.digesting(number, shard.check().cut())));
   }
 
-  /** A node of a release before 0.7.0 reports 1 throughout a digest. */
   private static double digestedPart(@Nullable CopyReport report) {
     if (report == null || report.digestCut() >= 0 || report.appliedCut() < 0) {
       return 0;
     }
-    return report.progress() < 1 ? report.progress() : 0;
+    return report.progress();
   }
 
   private static void weigh(Node node, boolean isBusy, long slowMicros) {

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * How the order in which a data center showed its events outlives its control, so that the other
- * one can take them in steps after a refill. Releases up to 0.9.2 refuse these calls.
+ * one can take them in steps after a refill.
  */
 public final class CutNotesApi {
   /** A log replica asks control's leader for its cuts. It gets none unless the sides are parted. */

@@ -65,7 +65,7 @@ public final class FlowApi {
   /** A write that is assumed to take the stores longer than this is bulk: 100 posts, say. */
   public static final long LARGEST_LIVE_NANOS = 10_000_000;
 
-  /** The work of five posts, which gateways before 0.9.0 let through while the stores trail. */
+  /** The work of five posts, which the {@link WriteGate} names while the stores trail. */
   public static final long SMALL_WRITE_NANOS = 5 * Load.POST.assumedNanos;
 
   /**
@@ -102,8 +102,7 @@ public final class FlowApi {
       Method.of(50, "bulk", BulkReport.class, BulkPace.class);
 
   /**
-   * A gateway that has bulk writes. Only releases before 0.9.0 use {@code units} and {@code
-   * weights}.
+   * A gateway that has bulk writes. {@code units} and {@code weights} are unused, and keep their places in the message.
    *
    * @param wasHeld whether they wait for their turn
    */
@@ -116,25 +115,16 @@ public final class FlowApi {
   /**
    * How fast a gateway's bulk writes may go.
    *
-   * @param nanosPerUnit how long a gateway before 0.9.0 is to wait after each unit
+   * @param nanosPerUnit unused. It keeps its place in the message
    * @param lagMillis all that was in a cut so long ago has been applied, in both data centers
-   * @param windowMillis how much of the stores' time its unapplied bulk writes may take. It is 0
-   *     from a release before 0.9.0
+   * @param windowMillis how much of the stores' time its unapplied bulk writes may take
    * @param share the part of the stores' time that they may take, which is below 1 in a partition
-   * @param hasReaders whether anyone reads, in either data center. It is false from a release
-   *     before 0.9.2
+   * @param hasReaders whether anyone reads, in either data center
    */
   public record BulkPace(
       long[] nanosPerUnit, long lagMillis, long windowMillis, double share, boolean hasReaders) {
-    private static final double SHARE_OF_A_FULL_WINDOW = 0.02;
-
     public static BulkPace of(long lagMillis, long windowMillis, double share) {
-      double speed = lagMillis > windowMillis ? SHARE_OF_A_FULL_WINDOW : share;
-      long[] nanosPerUnit =
-          Arrays.stream(Load.values())
-              .mapToLong(load -> (long) (load.assumedNanos / speed))
-              .toArray();
-      return new BulkPace(nanosPerUnit, lagMillis, windowMillis, share, false);
+      return new BulkPace(new long[0], lagMillis, windowMillis, share, false);
     }
 
     public BulkPace withReaders(boolean hasReaders) {
@@ -142,14 +132,13 @@ public final class FlowApi {
     }
   }
 
-  /** Only releases before 0.9.0 send or read this. It keeps its place in their messages. */
+  /** It is unused, and keeps its place in the messages. */
   public record LiveReport(int gateway, long nanos, long sidesUsualNanos) {}
 
   /**
    * Which writes gateways may take.
    *
-   * @param largestLiveNanos at a gateway before 0.9.0, a heavier live write must wait. Later ones
-   *     only look for {@link #LAG_IS_EXCUSED}
+   * @param largestLiveNanos gateways only look for {@link #LAG_IS_EXCUSED}
    * @param noRoom why all events but deletes and unfollows must be refused, or empty
    * @param refusesDeletes whether those must be refused too
    * @param isRoomUnknown a new leader has yet to hear the list nodes, so the last word on room

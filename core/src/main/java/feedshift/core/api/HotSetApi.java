@@ -3,7 +3,7 @@ package feedshift.core.api;
 import feedshift.runtime.Method;
 import java.util.List;
 
-/** Calls that keep the gateways' hot sets current. Releases before 0.7.0 refuse them. */
+/** Calls that keep the gateways' hot sets current. */
 public final class HotSetApi {
   /** The most cuts in one answer. A caller that lacks more gets only the newest. */
   public static final int MOST_CUTS = 64;
@@ -29,7 +29,7 @@ public final class HotSetApi {
    * Consecutive cuts up to the newest, oldest first, and the data center's newest era.
    *
    * @param soundCuts how many of control's newest cuts were made after the last mismatch had been
-   *     settled. Release 0.7.0 does not say, which reads as none
+   *     settled
    */
   public record Cuts(List<Cut> cuts, long era, long soundCuts) {}
 

@@ -5,8 +5,7 @@ import java.util.List;
 
 /**
  * The stores' reads in a second form, which never waits for a cut. A copy that has yet to apply it
- * refuses at once as {@code NOT_READY}, so that the gateway can ask another. A node of 0.6.1 or
- * before refuses these calls in the same way.
+ * refuses at once as {@code NOT_READY}, so that the gateway can ask another.
  */
 public final class PromptReads {
   private static final int FIRST_ID = 160;

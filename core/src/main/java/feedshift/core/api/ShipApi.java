@@ -3,7 +3,7 @@ package feedshift.core.api;
 import feedshift.runtime.Method;
 
 /**
- * Calls by which a row node copies a shard's files from a sibling. Releases before 0.8.0 lack them.
+ * Calls by which a row node copies a shard's files from a sibling.
  */
 public final class ShipApi {
   private ShipApi() {}

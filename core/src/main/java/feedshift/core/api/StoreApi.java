@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls that list and row nodes answer. A read names a cut and an epoch. A store answers as of
  * exactly that cut, waiting briefly if it has yet to apply it, or refuses. A read whose answer may
- * be shown also has the cut's {@link CutIdentity}, except from a gateway of 0.9.0 or before.
+ * be shown also has the cut's {@link CutIdentity}.
  */
 public final class StoreApi {
   /**

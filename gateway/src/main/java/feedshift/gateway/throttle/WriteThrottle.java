@@ -207,7 +207,7 @@ public final class WriteThrottle {
         POLL_TIMEOUT.plusMillis(slack),
         pace -> {
           nextPollAt = now() + slack;
-          paceBulk(pace.windowMillis() > 0 ? pace : cautiousPace());
+          paceBulk(pace);
         },
         refusal -> {
           nextPollAt = now();

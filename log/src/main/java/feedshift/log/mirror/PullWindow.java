@@ -65,7 +65,7 @@ public final class PullWindow {
     return pulls.isEmpty();
   }
 
-  /** Whether the last answer left events behind. A source before release 0.7.0 never says so. */
+  /** Whether the last answer left events behind. */
   public boolean hasBacklog() {
     return hasBacklog;
   }

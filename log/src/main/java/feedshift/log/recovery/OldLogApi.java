@@ -6,11 +6,11 @@ import feedshift.runtime.Method;
 
 /** The calls between a partition's replicas, and nodes that have only old logs of it. */
 public final class OldLogApi {
-  /** Whether a node has a log whose events a lineage may lack. Releases up to 0.9.0 refuse it. */
+  /** Whether a node has a log whose events a lineage may lack. */
   public static final Method<PendingQuery, DcApi.Verdict> IS_PENDING =
       Method.of(152, "old_log_is_pending", PendingQuery.class, DcApi.Verdict.class);
 
-  /** Asks the leader for a {@link CurrentLog#checksumAt}. Releases up to 0.9.0 refuse it. */
+  /** Asks the leader for a {@link CurrentLog#checksumAt}. */
   public static final Method<ChecksumQuery, Checksum> CHECKSUM =
       Method.of(153, "current_checksum", ChecksumQuery.class, Checksum.class);
 

@@ -31,6 +31,32 @@ class StuckPurgeTest {
   }
 
   @Test
+  void anArchiveThatHangs() {
+    run.post(EAST);
+    run.delete(EAST);
+    cluster.archive.setDelay(Duration.ofSeconds(100));
+    run.app().answer(EAST, Purges.START);
+    run.seconds(70);
+    assertStuckOn("its archive does not answer");
+
+    cluster.archive.setDelay(Duration.ofMillis(2));
+    assertEnds();
+  }
+
+  @Test
+  void aMergeOfRowsThatNeverGoesOn() {
+    run.postIntoRowFiles();
+    run.delete(EAST);
+    run.world().setThreadDelays(Duration.ofMillis(1), Duration.ofSeconds(150));
+    run.app().answer(EAST, Purges.START);
+    run.seconds(120);
+    assertStuckOn("a file may hang");
+
+    run.world().setThreadDelays(Duration.ofMillis(1), Duration.ofMillis(40));
+    assertEnds();
+  }
+
+  @Test
   void aReplicaThatIsCutOffFromItsPeers() {
     run.post(EAST);
     run.seconds(2);

@@ -1,3 +1,5 @@
+Partly outdated: [one cluster version](cluster-version.md) now says which releases may run together, and `UpgradeIT` runs docs/upgrading.md.
+
 # Upgrades
 
 ## The problem

@@ -1,3 +1,5 @@
+Outdated: see [what old releases leave behind](../old-totals-and-old-tops.md).
+
 # A refresh chain from before the upgrade keeps the public hash
 
 This bug is open.

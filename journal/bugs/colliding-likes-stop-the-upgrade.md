@@ -1,3 +1,5 @@
+Outdated: see [what old releases leave behind](../old-totals-and-old-tops.md).
+
 # Four likes made the upgrade stop all reads
 
 ## Found by

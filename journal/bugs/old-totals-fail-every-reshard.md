@@ -1,3 +1,5 @@
+Outdated: see [what old releases leave behind](../old-totals-and-old-tops.md).
+
 # One post from before the upgrade made every reshard fail
 
 ## Found by

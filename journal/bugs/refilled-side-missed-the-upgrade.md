@@ -1,3 +1,5 @@
+Outdated: nodes now run only beside release 0.9.3 or later, and [one cluster version](../cluster-version.md) has replaced this check.
+
 # A side that was refilled on 0.9.0 misread short texts
 
 ## Found by

@@ -1,3 +1,5 @@
+Outdated: see [what old releases leave behind](../old-totals-and-old-tops.md).
+
 # After a pause in a backfill, copies with wrong totals cut over
 
 ## Found by

@@ -1,3 +1,5 @@
+Partly outdated: a higher generation no longer brings the token back. See the last section.
+
 # A token that was removed by a hand edit came back
 
 ## Found by
@@ -25,3 +27,11 @@ It costs a gateway one round trip to control at each start. While no control nod
 ## Test
 
 `ReplacedMachineTest.aTokenRemovedByHandStaysOutOfAGatewayWithAnOlderFile` and `aTokenRemovedByHandOutlastsControlsDisks` fail without the fix, as do `faults/token_removed_by_hand_returns*.py`. `oneControlNodesFileEndsNoTokenAtAGateway` guards the other direction.
+
+## Later: the removal is recorded for good
+
+A file of a higher generation could still bring the token back, and every command's edit raises the generation. So an operator who ran any command on an old copy of the file revived a stolen token without a word.
+Now a token that two control nodes have dropped joins the revocations, as after `tokens remove`. To use it again, it needs a new name.
+
+The first try failed `oneVoteEndsNoTokenThatACommandIsStillAdding`. A control node took over a peer's vote whenever its own file lacked the token too, even if that file was from before the token was added. That was harmless while a higher generation
+could undo it. Now it takes a vote over only if its file is at least as new as the peer's. `aTokenRemovedByHandStaysOutOfAGatewayWithAnOlderFile` fails without the change.

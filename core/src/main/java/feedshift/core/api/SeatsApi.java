@@ -21,7 +21,6 @@ public final class SeatsApi {
    * @param moves all that it has heard of
    * @param ready the partitions in which it has a seat, and has caught up
    * @param work what it is doing to take a seat or to clear one away, or empty
-   * @param known null from releases up to 0.9.1
    */
   public record Report(
       List<LogSeats.Move> moves, int[] ready, String work, @Nullable Revocations known) {

@@ -85,7 +85,6 @@ public final class StoreApi {
    * @param references pairs of an author and a time. That author's posts of that time and older are
    *     in the feed too, and the caller merges them in with {@link #REFERENCES}
    * @param laterCuts the fingerprints of the cuts after the query's, up to {@code validThrough}.
-   *     Releases up to 0.9.0 send none
    */
   public record FeedRow(long validThrough, long[] entries, long[] references, long[] laterCuts) {
     public FeedRow(long validThrough, long[] entries, long[] references) {

@@ -21,7 +21,7 @@ The next kinds of event would each have needed another check.
 | upgrade only with all nodes stopped | It needs no code, but every release would cost an outage |
 | **one recorded version, and only the last release as a peer** | Kafka has such a version, and TigerBeetle names the oldest release that may upgrade. An older cluster must take two steps, or stop |
 
-The third deleted about 880 lines of the product, and [the end of lenient digests](old-totals-and-old-tops.md) about 550 more. Commit 6846099f last has all the old checks.
+The third deleted about 880 lines of the product, and [the end of lenient digests](old-totals-and-old-tops.md) about 570 more. Commit 6846099f last has all the old checks.
 
 ## Where the record is kept
 

@@ -209,11 +209,12 @@ public final class ShadowTrafficCheck {
     return rows & (~done | (shard.late() & fleet.digesting(number, shard.check().cut())));
   }
 
+  /** A progress of 1 is still that of the replay. */
   private static double digestedPart(@Nullable CopyReport report) {
     if (report == null || report.digestCut() >= 0 || report.appliedCut() < 0) {
       return 0;
     }
-    return report.progress();
+    return report.progress() < 1 ? report.progress() : 0;
   }
 
   private static void weigh(Node node, boolean isBusy, long slowMicros) {

@@ -38,7 +38,8 @@ public final class PathWatch {
   }
 
   /**
-   * As a transfer, a call that is stuck holds up none of Raft's messages. A node that is still starting refuses it once it has read it, which is answer enough.
+   * As a transfer, a call that is stuck holds up none of Raft's messages. A node that is still
+   * starting refuses it once it has read it, which is answer enough.
    */
   private void call() {
     int[] peers = group.peers();

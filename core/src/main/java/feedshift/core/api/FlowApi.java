@@ -102,7 +102,8 @@ public final class FlowApi {
       Method.of(50, "bulk", BulkReport.class, BulkPace.class);
 
   /**
-   * A gateway that has bulk writes. {@code units} and {@code weights} are unused, and keep their places in the message.
+   * A gateway that has bulk writes. {@code units} and {@code weights} are unused, and keep their
+   * places in the message.
    *
    * @param wasHeld whether they wait for their turn
    */

@@ -2,9 +2,7 @@ package feedshift.core.api;
 
 import feedshift.runtime.Method;
 
-/**
- * Calls by which a row node copies a shard's files from a sibling.
- */
+/** Calls by which a row node copies a shard's files from a sibling. */
 public final class ShipApi {
   private ShipApi() {}
 

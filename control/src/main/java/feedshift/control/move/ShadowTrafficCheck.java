@@ -209,7 +209,7 @@ public final class ShadowTrafficCheck {
     return rows & (~done | (shard.late() & fleet.digesting(number, shard.check().cut())));
   }
 
-  /** A node of a release before 0.7.0 reports 1 throughout a digest. */
+  /** A progress of 1 is still that of the replay. */
   private static double digestedPart(@Nullable CopyReport report) {
     if (report == null || report.digestCut() >= 0 || report.appliedCut() < 0) {
       return 0;

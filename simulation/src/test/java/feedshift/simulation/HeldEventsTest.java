@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
-import java.time.Duration;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

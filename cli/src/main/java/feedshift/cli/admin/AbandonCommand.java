@@ -1,7 +1,5 @@
 package feedshift.cli.admin;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import feedshift.cli.cluster.Probe;
 import feedshift.cli.cluster.Target;
 import feedshift.cli.console.Deadline;
@@ -10,7 +8,9 @@ import feedshift.core.api.DcState;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,7 +30,8 @@ public final class AbandonCommand implements Callable<Integer> {
 
   @Option(
       names = "--dc",
-      description = "The data center that is gone: east or west. Once it is abandoned, --show-rest needs none.")
+      description =
+          "The data center that is gone: east or west. Once it is abandoned, --show-rest needs none.")
   @Nullable Dc named;
 
   @Option(

@@ -44,8 +44,7 @@ final class HeldEvents {
 
   /** Says how many there are, by a state in which the survivor has gone on alone. */
   void announce(DcState state) {
-    System.out.printf(
-        Locale.ROOT, "It holds back %,d events of the %s.%n", countIn(state), gone);
+    System.out.printf(Locale.ROOT, "It holds back %,d events of the %s.%n", countIn(state), gone);
     if (countIn(state) > 0) {
       System.out.printf(
           """

@@ -132,7 +132,8 @@ public final class PeerApi {
    * Some committed cuts, oldest first.
    *
    * @param eras the callee's, unless the caller has them
-   * @param hasServed whether the callee has seen a leader serve since it started. Only release 0.9.3 reads it
+   * @param hasServed whether the callee has seen a leader serve since it started. Only release
+   *     0.9.3 reads it
    */
   public record HomeCuts(
       List<HomeCut> cuts, long lineage, @Nullable Eras eras, boolean hasServed) {}

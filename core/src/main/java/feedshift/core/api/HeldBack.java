@@ -5,8 +5,8 @@ import feedshift.core.config.Layout;
 import java.util.stream.IntStream;
 
 /**
- * What the survivor's log holds of an abandoned data center. Events beyond the last cut of that side
- * are held back, since earlier ones may never have arrived.
+ * What the survivor's log holds of an abandoned data center. Events beyond the last cut of that
+ * side are held back, since earlier ones may never have arrived.
  *
  * @param mirrored for each partition, how many of that side's events the log has
  * @param events how many of them control's visible cut lacks

@@ -1,10 +1,10 @@
 package feedshift.gateway.erase;
 
-import feedshift.core.api.HeldBack;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.Cut;
 import feedshift.core.api.DcState;
 import feedshift.core.api.ErasureApi;
+import feedshift.core.api.HeldBack;
 import feedshift.core.api.Positions;
 import feedshift.core.api.RetiredStores;
 import feedshift.core.config.Dc;
@@ -262,7 +262,9 @@ public final class Purger {
   /** A delete that is held back has no effect yet, so a purge covers it only once it is shown. */
   ErasureApi.Orders due(ErasureApi.Orders orders) {
     long[] wanted = orders.wanted().clone();
-    for (int partition = 0; node.hasAbandonedPeer() && partition < layout.partitions(); partition++) {
+    for (int partition = 0;
+        node.hasAbandonedPeer() && partition < layout.partitions();
+        partition++) {
       int stream = layout.stream(node.dc().other(), partition);
       wanted[stream] = Math.min(wanted[stream], node.safeCut().positions()[stream]);
     }

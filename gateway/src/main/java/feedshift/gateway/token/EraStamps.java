@@ -2,21 +2,19 @@ package feedshift.gateway.token;
 
 import feedshift.core.api.Eras;
 import feedshift.core.config.Dc;
-import feedshift.core.config.Layout;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 import java.util.function.Function;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * For each home, one of its {@link Eras} in which it held a session's positions in its streams. A
  * stamp is twice the era, plus 1 if that is an era of the west. 0 says that it is not known.
  *
- * <p>A gateway that knows no era of the home names one of its own side, as release 0.9.3 always did.
+ * <p>A gateway that knows no era of the home names one of its own side, as release 0.9.3 always
+ * did.
  */
 public final class EraStamps {
   public static final long NONE = 0;

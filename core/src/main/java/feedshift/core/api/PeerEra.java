@@ -14,8 +14,9 @@ public record PeerEra(long records, long id) {
 
   /** This, or the other if that is better informed. */
   public PeerEra orLater(@Nullable PeerEra other) {
-    boolean isLater =
-        other != null && (other.records > records || (other.records == records && other.id > id));
-    return isLater ? other : this;
+    if (other == null) {
+      return this;
+    }
+    return other.records > records || (other.records == records && other.id > id) ? other : this;
   }
 }

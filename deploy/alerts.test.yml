@@ -269,6 +269,19 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftListStoreOverflowing", severity="page", dc="east"}'}
 
+  - name: abandon holds events back until an operator shows them
+    interval: 30s
+    input_series:
+      - {series: 'feedshift_control_held_back_events{dc="east"}', values: 12x19 0x20}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing", alertname="FeedshiftEventsHeldBack"}
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftEventsHeldBack", severity="ticket", dc="east"}'}
+      - expr: ALERTS{alertstate="firing", alertname="FeedshiftEventsHeldBack"}
+        eval_time: 15m
+        exp_samples: []
+
   - name: one list store is full, and the other is about to give up the way back
     interval: 30s
     input_series:

@@ -1,5 +1,5 @@
 """The west loses its control nodes and saves a post, which the east mirrors but cannot show. Then the rest of the west dies. An east feed gains 1,000 posts
-meanwhile, so its chain of refreshes goes on by the clock, and is owed a 410 once the missing posts are there. `abandon` shows the mirrored post, but the east
+meanwhile, so its chain of refreshes goes on by the clock, and is owed a 410 once the missing posts are there. `abandon --show-rest` shows the mirrored post, but the east
 counts as behind for as long as the west is abandoned. So the chain neither shows the post nor gets its 410.
 The post is 100 s old when it is saved, only so that the script need not wait for 150 s.
 
@@ -37,7 +37,7 @@ def body(bin, control):
         write(c, "e1", [post(1000 + i, 1, now()) for i in range(100 if control else 1000)])
         until(post_and_refresh, began + 58 - time.time(), 2)
         need(not chain.reloads and (2, 1) not in chain.shown, "the chain has had the post or a 410 too early")
-        c.must("abandon", "--dc", "west")
+        c.must("abandon", "--dc", "west", "--show-rest")
 
         def is_shown():
             status, page, _ = get("/v1/users/2/posts")

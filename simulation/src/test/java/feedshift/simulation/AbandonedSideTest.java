@@ -110,7 +110,7 @@ class AbandonedSideTest {
   }
 
   @Test
-  void whatWasMirroredIsShownAndExportedFromTheFirstMoment() {
+  void whatWasMirroredIsShownAndExportedOnceNoneIsHeldBack() {
     Cluster cluster = start(5);
     App app = new App(cluster);
     cluster.kill(cluster.nodes(Dc.WEST, Role.CONTROL));
@@ -118,6 +118,7 @@ class AbandonedSideTest {
     cluster.world.runFor(Duration.ofSeconds(1));
     cluster.kill(cluster.nodes(Dc.WEST));
     abandonTheWest(cluster);
+    new SideCommands(cluster).showRest(Dc.WEST);
 
     assertThat(app.once(Dc.EAST, read(null)).json().path("entries")).hasSize(1);
     cluster.world.runFor(Duration.ofSeconds(1));

@@ -1,3 +1,5 @@
+The claims on the archive that this entry describes are gone. [A key in memory](../archive-owner-key.md) has replaced them.
+
 # A claim on an empty mount point carried over to the mounted archive
 
 ## Found by

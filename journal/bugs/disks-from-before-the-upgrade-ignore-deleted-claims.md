@@ -1,3 +1,5 @@
+The claims on the archive that this entry describes are gone. [A key in memory](../archive-owner-key.md) has replaced them.
+
 # Disks from before the upgrade ignored the deletion of the claims
 
 ## Found by

@@ -1,3 +1,5 @@
+The claims on the archive that this entry describes are gone. [A key in memory](../archive-owner-key.md) has replaced them.
+
 # A full disk without the claim's folder stopped archiving
 
 ## Found by

@@ -1,3 +1,5 @@
+The claims on the archive that this entry describes are gone. [A key in memory](../archive-owner-key.md) has replaced them.
+
 # An archive that hid its objects gave a copy the claims
 
 ## Found by

@@ -1,3 +1,5 @@
+The claims on the archive that this entry describes are gone. [A key in memory](../archive-owner-key.md) has replaced them.
+
 # One node of a copy overruled those that had found it to be a copy
 
 ## Found by

@@ -1,3 +1,5 @@
+[A later entry](../old-short-texts.md) has another attempt at the texts that stay, and the supported cure.
+
 # A purge left texts of up to 8 bytes in the log
 
 ## Found by

@@ -1,3 +1,5 @@
+The claims in this entry are [gone](../archive-owner-key.md), and a single file that hangs is [named now](../damaged-bytes-and-erasure.md#a-file-that-hangs).
+
 # `purge --wait` waited for ever, and named no reason
 
 ## Found by

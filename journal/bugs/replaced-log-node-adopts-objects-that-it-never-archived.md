@@ -1,3 +1,5 @@
+Equal headers no longer suffice for adopting an object. [A later entry](../archive-owner-key.md#what-the-first-prototype-got-wrong) says why.
+
 # A replaced log node adopted objects that it had never archived
 
 ## Found by

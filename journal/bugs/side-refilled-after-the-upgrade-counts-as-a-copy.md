@@ -1,3 +1,5 @@
+The claims on the archive that this entry describes are gone. [A key in memory](../archive-owner-key.md) has replaced them.
+
 # A side that was refilled after the upgrade counted as a copy
 
 ## Found by

@@ -1,5 +1,12 @@
 package feedshift.store;
 
+import feedshift.store.space.ListForecast;
+import feedshift.runtime.Disk;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Comparator;
+import java.util.TreeMap;
+import feedshift.core.api.ViewApi.Edition;
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.Served;
 import feedshift.core.api.ControlApi.ShardPlan;
@@ -33,7 +40,12 @@ final class Layers {
   private final StoreNode node;
   private final IntFunction<ShardPlan> plans;
   private final Layer.Shared shared;
-  private final Map<View, ViewLayer> views = new EnumMap<>(View.class);
+
+  /** In the order of their buckets in a digest, which is the same on every node. */
+  private final Map<Edition, ViewLayer> views =
+      new TreeMap<>(Comparator.comparing(Edition::view).thenComparingLong(Edition::key));
+
+  private final Set<Edition> tidied = new HashSet<>();
 
   Layers(StoreNode node, Copies copies, IntFunction<ShardPlan> plans, Layer.Shared shared) {
     this.node = node;
@@ -62,31 +74,53 @@ final class Layers {
 
   /** Takes the views of a new plan. */
   void follow(ViewApi.@Nullable States states) {
-    for (View view : View.values()) {
-      ViewApi.State state = ViewApi.States.of(view, states);
-      ViewLayer layer = views.get(view);
-      if (layer != null) {
-        layer.follow(state);
-      } else if (state.phase() != ViewApi.Phase.OFF) {
-        views.put(view, new ViewLayer(state, node, main.copies, plans, shared));
-      }
+    Set<Edition> dropped = new HashSet<>(views.keySet());
+    for (ViewApi.State state : states == null ? List.<ViewApi.State>of() : states.enabled()) {
+      dropped.remove(state.edition());
+      views
+          .computeIfAbsent(
+              state.edition(), _ -> new ViewLayer(state, node, main.copies, plans, shared))
+          .follow(state);
     }
+    views().stream()
+        .filter(view -> dropped.contains(view.edition()))
+        .forEach(view -> view.follow(new ViewApi.State(view.edition(), ViewApi.Phase.OFF, 0)));
+  }
+
+  /**
+   * Once a keyed edition serves, deletes what others have left in its view's folder before this
+   * start. An edition that has run since frees its own copies, and may still have files open.
+   */
+  void deleteOtherEditions(ViewLayer serving) {
+    Edition edition = serving.edition();
+    if (!serving.serves() || !edition.isKeyed() || tidied.contains(edition)) {
+      return;
+    }
+    if (views().stream().filter(other -> other.view() == edition.view()).count() == 1) {
+      Disk folder = node.host().disk().folder(edition.view().folder());
+      folder.list().stream()
+          .filter(name -> !name.equals(edition.toString()))
+          .forEach(folder::delete);
+      node.host().disk().delete(ListForecast.fileOf(edition.view(), false));
+    }
+    tidied.add(edition);
   }
 
   CopyReport reportOn(ShardReplica copy, long expectedBytes) {
     CopyReport report = main.reportOn(copy, expectedBytes);
     long served = hash(0, report.digest(), 0);
-    boolean coversMore = false;
+    long[] parts = new long[1 + View.values().length];
+    parts[0] = served;
+    int mainBuckets = report.digest().length;
     for (ViewLayer view : views()) {
       int firstBucket = report.digest().length;
       report = view.addTo(report);
       if (view.serves()) {
         served = hash(served, report.digest(), firstBucket);
-      } else {
-        coversMore |= report.digest().length > firstBucket;
+        parts[1 + view.view().ordinal()] = hash(0, report.digest(), firstBucket);
       }
     }
-    return coversMore ? report.serving(new Served(served)) : report;
+    return report.digest().length > mainBuckets ? report.serving(new Served(served, parts)) : report;
   }
 
   private static long hash(long seed, long[] digest, int firstBucket) {
@@ -100,7 +134,7 @@ final class Layers {
   /** The node's work on the views that do not serve yet, or null if no view is enabled. */
   @Nullable List<ViewApi.Build> builds() {
     List<ViewApi.Build> builds =
-        views().stream().filter(view -> !view.serves()).map(ViewLayer::build).toList();
+        views().stream().filter(ViewLayer::isNew).map(ViewLayer::build).toList();
     return views.isEmpty() ? null : builds;
   }
 

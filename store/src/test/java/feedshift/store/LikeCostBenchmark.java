@@ -1,5 +1,6 @@
 package feedshift.store;
 
+import feedshift.core.api.ViewApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Sharding;
@@ -161,7 +162,7 @@ public final class LikeCostBenchmark {
   private ChangeSet derive(List<EventView> likes) {
     PostDirectory noPosts = new PostDirectory(new RunsSnapshot(List.of()));
     if (isView) {
-      ViewChanges changes = new ViewChanges(View.LIKES, SHARDING, noPosts, START, START);
+      ViewChanges changes = new ViewChanges(ViewApi.Edition.drawn(View.LIKES, 0), SHARDING, noPosts, START, START);
       likes.forEach(like -> changes.add(like, Dc.EAST, 0));
       return changes.finish();
     }

@@ -1,5 +1,6 @@
 package feedshift.store;
 
+import feedshift.views.optional.OwnerHash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.LogApi.Place;
@@ -57,6 +58,7 @@ import org.junit.jupiter.api.Test;
 /** One set of events gives the same optional views on both stores, in any order and any steps. */
 class OptionalViewsTest {
   private static final Sharding SHARDING = Sharding.unsplit(1);
+  private static final OwnerHash OWNERS = new OwnerHash(ViewsRig.KEY);
   private static final int USERS = 12;
   private static final int AUTHORS = 3;
   private static final int POSTS = 6;
@@ -144,7 +146,7 @@ class OptionalViewsTest {
 
   /** The ids are chosen so that the posts of all authors with one number share a row. */
   private static long postId(long author, long number) {
-    return (number - Switches.rowOf(author, 0)) & Long.MAX_VALUE;
+    return (number - OWNERS.rowOf(author, 0)) & Long.MAX_VALUE;
   }
 
   /** Few ids and times, so that there are many ties and rivals. */
@@ -314,7 +316,7 @@ class OptionalViewsTest {
     assertThat(read).isEqualTo(expected);
     assertThat(count(snapshot, switches, owner, subject)).isEqualTo(expected.size());
     for (long user : LongStream.range(0, USERS).toArray()) {
-      ByteReader cell = snapshot.get(switches.states(), Switches.rowOf(owner, subject), user);
+      ByteReader cell = snapshot.get(switches.states(), OWNERS.rowOf(owner, subject), user);
       assertThat(FollowState.follows(Switches.stateIn(cell, owner).stamp()))
           .isEqualTo(expected.stream().anyMatch(item -> item.user() == user));
     }
@@ -328,14 +330,13 @@ class OptionalViewsTest {
       @Nullable Item after,
       int limit) {
     var stretch =
-        new ViewApi.ListStretch(
-            0, switches.lists().id(), Switches.rowOf(owner, subject), owner, after, limit);
+        switches.stretchOf(0, owner, subject, after, limit);
     return Switches.read(
-        snapshot, switches.lists(), stretch, ReadBudget.usual(), new KnownStretches(0));
+        snapshot, switches.lists(), OWNERS, stretch, ReadBudget.usual(), new KnownStretches(0));
   }
 
   private static long count(Snapshot snapshot, Switches switches, long owner, long subject) {
-    return sums(snapshot.get(switches.counts(), Switches.rowOf(owner, subject), owner), 1)[0];
+    return sums(snapshot.get(switches.counts(), OWNERS.rowOf(owner, subject), owner), 1)[0];
   }
 
   private static long[] sums(@Nullable ByteReader cell, int count) {

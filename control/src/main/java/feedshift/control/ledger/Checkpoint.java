@@ -31,10 +31,13 @@ public record Checkpoint(
     @Nullable SecondMove secondMove,
     @LeftOutIfNull @Nullable Views views,
     @LeftOutIfNull @Nullable List<Integer> growing,
-    @LeftOutIfNull ViewApi.@Nullable States viewsAbroad) {
+    @LeftOutIfNull @Nullable StoredViews viewsAbroad,
+    @LeftOutIfNull @Nullable List<Long> viewKeys,
+    @LeftOutIfNull @Nullable List<Long> viewKeysAbroad,
+    @LeftOutIfNull @Nullable VerifyTurn verifyTurn) {
 
   /** The optional views that are enabled, and the record that last changed one. */
-  public record Views(long version, ViewApi.States states) {}
+  public record Views(long version, StoredViews states) {}
 
   /** A cut without its row store, which follows from the shards. */
   public record StoredCut(long number, long[] positions, int[] epochs) {
@@ -51,10 +54,10 @@ public record Checkpoint(
 
   /**
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
-   * 0.5.0 before the eras, 0.7.0 before the sound cuts, 0.8.0 before the second move, and 0.9.0
-   * before the growing shards.
+   * 0.5.0 before the eras, 0.7.0 before the sound cuts, 0.8.0 before the second move, 0.9.0
+   * before the growing shards, and 0.9.3 before the views' keys.
    */
-  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(11);
+  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(14);
 
   public static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -71,6 +74,9 @@ public record Checkpoint(
         null,
         null,
         1,
+        null,
+        null,
+        null,
         null,
         null,
         null,

@@ -1,5 +1,6 @@
 package feedshift.control.move;
 
+import feedshift.control.views.ViewKeeper;
 import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Decision;
 import feedshift.control.ledger.ReplicaAssignment;
@@ -48,7 +49,7 @@ public final class Opening {
                         : finished(target, dc, number)))
             .toList();
     List<ViewApi.State> views =
-        first.config().views().stream().map(ViewApi.State::fromTheStart).toList();
+        first.config().views().stream().map(view -> ViewApi.State.fromTheStart(ViewKeeper.newEdition(first, view, 0))).toList();
     return new Decision(
         1,
         Collections.nCopies(first.streams(), 0L),
@@ -58,6 +59,7 @@ public final class Opening {
         0,
         new RowStores(0, first.sharding(), target.rowStore(), target.sharding()),
         views.isEmpty() ? null : new ViewApi.States(views),
+        null,
         null);
   }
 

@@ -1,5 +1,9 @@
 package feedshift.control.views;
 
+import java.util.ArrayList;
+import feedshift.core.config.Layout;
+import feedshift.core.api.ViewApi.Edition;
+import feedshift.core.config.ClusterVersion;
 import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Shard;
@@ -33,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>From VERIFYING on, a store node reports a view as a part of each copy. So the move and its
  * verification need no rule for views, and nothing is left to do here for one that serves.
+ *
+ * <p>A view that serves without a key gets a keyed edition, which goes through the same phases
+ * beside it. The record in which that one serves drops the other, so no read finds neither.
  */
 public final class ViewKeeper {
   /** What a view waits for, and whether that takes an operator. */
@@ -54,6 +61,7 @@ public final class ViewKeeper {
       IntConsumer verify,
       boolean isAlone) {}
 
+  private final Layout layout;
   private final ControlState ledger;
 
   /** By node, its last word on the views that do not serve yet. */
@@ -64,8 +72,16 @@ public final class ViewKeeper {
 
   private final Map<View, Wait> waits = new EnumMap<>(View.class);
 
-  public ViewKeeper(ControlState ledger) {
+  public ViewKeeper(Layout layout, ControlState ledger) {
+    this.layout = layout;
     this.ledger = ledger;
+  }
+
+  /** It has a key, unless a node of 0.9.3 may be running, which would ignore that. */
+  public static Edition newEdition(Layout layout, View view, long salt) {
+    return layout.isAtLeast(ClusterVersion.V0_10_0)
+        ? Edition.drawn(view, salt)
+        : new Edition(view, 0);
   }
 
   public void heard(int node, ControlApi.StoreReport report) {
@@ -75,52 +91,85 @@ public final class ViewKeeper {
 
   /** Whether store nodes are replaying the log for a view, which must leave room for requests. */
   public boolean isBuilding() {
-    return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase() == Phase.BUILDING);
+    return recorded().stream().anyMatch(state -> state.phase() == Phase.BUILDING);
   }
 
   /** Whether a view is in the digests, and does not serve yet. */
   public boolean isVerifying() {
-    return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase() == Phase.VERIFYING);
+    return recorded().stream().anyMatch(state -> state.phase() == Phase.VERIFYING);
   }
 
   /** Whether a copy is whole only with some view. */
   public boolean areInCopies() {
-    return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase().isPartOfCopies());
+    return recorded().stream().anyMatch(state -> state.phase().isPartOfCopies());
   }
 
-  private State recorded(View view) {
-    return States.of(view, ledger.views());
+  private List<State> recorded() {
+    States states = ledger.views();
+    return states == null ? List.of() : states.enabled();
+  }
+
+  /** The editions of a view: none, one, or one that serves and the one that is to replace it. */
+  private List<State> recorded(View view) {
+    return recorded().stream().filter(state -> state.view() == view).toList();
   }
 
   /** The states for the next record, or null if they stay as they are. */
   public @Nullable States step(Collection<View> wanted, Store store) {
-    List<State> next =
-        Arrays.stream(View.values())
-            .filter(view -> wanted.contains(view) || recorded(view).phase() != Phase.OFF)
-            .map(view -> step(recorded(view), store))
-            .toList();
-    return next.stream().allMatch(state -> state.equals(recorded(state.view())))
-        ? null
-        : new States(next);
+    List<State> next = new ArrayList<>();
+    // Two editions take twice the room, so the views are rebuilt one after the other.
+    boolean mayRebuild =
+        layout.isAtLeast(ClusterVersion.V0_10_0)
+            && store.isAlone
+            && Arrays.stream(View.values()).allMatch(view -> recorded(view).size() < 2);
+    for (View view : View.values()) {
+      List<State> editions = recorded(view);
+      if (editions.isEmpty()) {
+        if (wanted.contains(view)) {
+          next.add(begin(view));
+        }
+      } else if (mayRebuild && editions.getFirst().phase() == Phase.SERVING && editions.getFirst().key() == 0) {
+        mayRebuild = false;
+        next.add(editions.getFirst());
+        next.add(new State(newEdition(layout, view, ledger.version()), Phase.BUILDING, 0));
+      } else {
+        State stepped = step(editions.getLast(), editions.size() > 1, store);
+        if (editions.size() > 1 && stepped.phase() != Phase.SERVING) {
+          next.add(editions.getFirst());
+        }
+        next.add(stepped);
+      }
+    }
+    return next.equals(recorded()) ? null : new States(next);
   }
 
-  private State step(State state, Store store) {
-    View view = state.view();
-    long newestCut = ledger.newest().number();
-    Wait wait =
-        state.phase() == Phase.OFF || state.phase() == Phase.SERVING
-            ? Wait.NONE
-            : await(state, store);
-    waits.put(view, wait);
+  private State begin(View view) {
+    Edition edition = newEdition(layout, view, ledger.version());
+    return ledger.newest().number() == 0
+        ? State.fromTheStart(edition)
+        : new State(edition, Phase.BUILDING, 0);
+  }
+
+  private State step(State state, boolean replacesAnother, Store store) {
+    Wait wait = state.phase() == Phase.SERVING ? Wait.NONE : await(state, store);
+    if (wait.equals(Wait.NONE) && replacesAnother && state.phase() == Phase.VERIFYING) {
+      wait = awaitDigests(store);
+    }
+    waits.put(state.view(), wait);
     if (!wait.equals(Wait.NONE)) {
       return state;
     }
-    return switch (state.phase()) {
-      case OFF -> newestCut == 0 ? State.fromTheStart(view) : new State(view, Phase.BUILDING, 0);
-      // An earlier plan may have named the next cut for a digest, but no later one.
-      case BUILDING -> new State(view, Phase.VERIFYING, newestCut + 2);
-      case VERIFYING, SERVING -> new State(view, Phase.SERVING, state.firstCut());
-    };
+    // An earlier plan may have named the next cut for a digest, but no later one.
+    return state.phase() == Phase.BUILDING
+        ? new State(state.edition(), Phase.VERIFYING, ledger.newest().number() + 2)
+        : new State(state.edition(), Phase.SERVING, state.firstCut());
+  }
+
+  /** Nodes drop an edition at different moments, so digests that are under way would differ. */
+  private static Wait awaitDigests(Store store) {
+    return Arrays.stream(store.shards).anyMatch(it -> it.check().wanted() && it.check().cut() > 0)
+        ? new Wait("waiting for a verification to end", false)
+        : Wait.NONE;
   }
 
   private Wait await(State state, Store store) {
@@ -130,7 +179,7 @@ public final class ViewKeeper {
     }
     Wait wait = Wait.NONE;
     for (int number = 0; number < store.shards.length; number++) {
-      Wait ofShard = awaitBuilds(state.view(), store, number);
+      Wait ofShard = awaitBuilds(state.edition(), store, number);
       if (ofShard.equals(Wait.NONE) && state.phase() == Phase.VERIFYING) {
         ofShard = awaitVerification(state, store, number);
       }
@@ -144,7 +193,7 @@ public final class ViewKeeper {
     return shard.rowsAreOnlyWitnesses() ? shard.holders() & Shard.LIST : shard.holders();
   }
 
-  private Wait awaitBuilds(View view, Store store, int number) {
+  private Wait awaitBuilds(Edition view, Store store, int number) {
     StoreNodeTracker fleet = store.fleet;
     Shard shard = store.shards[number];
     long behind =
@@ -201,7 +250,7 @@ public final class ViewKeeper {
     if (isSettled) {
       long covered =
           store.verifier.compared(number)
-              & fleet.on(number, node -> hasPassed(node, state.view(), number));
+              & fleet.on(number, node -> hasPassed(node, state.edition(), number));
       if (check.passedCut() >= state.firstCut() && (trusted & ~covered) == 0) {
         return Wait.NONE;
       }
@@ -214,29 +263,37 @@ public final class ViewKeeper {
     return shard.wish().paused() ? new Wait("the move is paused", true) : new Wait(detail, false);
   }
 
-  private boolean hasPassed(int node, View view, int shard) {
+  private boolean hasPassed(int node, Edition view, int shard) {
     return buildOn(node, view)
         .anyMatch(build -> Arrays.stream(build.unverified()).noneMatch(each -> each == shard));
   }
 
-  private Stream<ViewApi.Build> buildOn(int node, View view) {
-    return builds.getOrDefault(node, List.of()).stream().filter(build -> build.view() == view);
+  private Stream<ViewApi.Build> buildOn(int node, Edition view) {
+    return builds.getOrDefault(node, List.of()).stream()
+        .filter(build -> new Edition(build.view(), build.key()).equals(view));
   }
 
   /** Null if no view is enabled. */
   public @Nullable List<ViewApi.Status> statuses() {
-    States states = ledger.views();
-    return states == null ? null : states.enabled().stream().map(this::statusOf).toList();
+    return recorded().isEmpty()
+        ? null
+        : recorded().stream().map(State::view).distinct().map(this::statusOf).toList();
   }
 
-  private ViewApi.Status statusOf(State state) {
-    Wait wait = waits.getOrDefault(state.view(), Wait.NONE);
+  private ViewApi.Status statusOf(View view) {
+    List<State> editions = recorded(view);
+    State state = editions.getFirst();
+    Wait wait = waits.getOrDefault(view, Wait.NONE);
+    if (editions.size() > 1) {
+      String doing = wait.detail.isEmpty() ? "" : ": " + wait.detail;
+      wait = new Wait("it is being rebuilt with a secret key" + doing, wait.isBlocked);
+    }
     double progress =
         state.phase().isPartOfCopies()
             ? 1
             : holders.stream()
                 .boxed()
-                .flatMap(node -> buildOn(node, state.view()))
+                .flatMap(node -> buildOn(node, state.edition()))
                 .mapToDouble(ViewApi.Build::progress)
                 .average()
                 .orElse(0);

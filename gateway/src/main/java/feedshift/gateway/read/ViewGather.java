@@ -26,6 +26,7 @@ final class ViewGather {
     final int shard;
     final IntArrayList numbers = new IntArrayList();
     final LongArrayList keys = new LongArrayList();
+    final LongArrayList owners = new LongArrayList();
     ViewApi.@Nullable ListStretch list;
 
     Batch(int shard) {
@@ -57,7 +58,8 @@ final class ViewGather {
               values.view,
               batch.keys.toLongArray(),
               batch.list,
-              reads.identityOf(cut)),
+              reads.identityOf(cut),
+              batch.owners.toLongArray()),
           found -> {
             for (int i = 0; i < batch.numbers.size(); i++) {
               values.setCell(batch.numbers.getInt(i), found.cells().get(i));
@@ -87,6 +89,7 @@ final class ViewGather {
       batch.keys.add(cell.key().table());
       batch.keys.add(cell.key().row());
       batch.keys.add(cell.key().column());
+      batch.owners.add(cell.key().owner());
     }
     if (values.list != null) {
       int shard = values.view.shardOf(values.list.subject(), sharding);

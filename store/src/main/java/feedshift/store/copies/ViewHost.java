@@ -32,16 +32,18 @@ final class ViewHost implements Host {
   private static final int HEAP_PART = 6;
 
   private final Host host;
-  private final View view;
+  private final ViewApi.Edition edition;
   private final Disk folder;
 
   /** The ids of the calls that have a form for the view. The store's loop owns it. */
-  private final Set<Integer> ownCalls = new HashSet<>(Set.of(LogApi.CHANGES.id()));
+  private final Set<Integer> ownCalls = new HashSet<>();
 
-  ViewHost(Host host, View view) {
+  ViewHost(Host host, ViewApi.Edition edition) {
     this.host = host;
-    this.view = view;
-    folder = new Folder(host.disk(), view.folder());
+    this.edition = edition;
+    Disk ofView = new Folder(host.disk(), edition.view().folder());
+    // The name keeps a copy from ever being read under another key, as after control's disks go back.
+    folder = edition.isKeyed() ? new Folder(ofView, edition.toString()) : ofView;
   }
 
   @Override
@@ -66,7 +68,16 @@ final class ViewHost implements Host {
   }
 
   private <Q, R> Method<Q, R> own(Method<Q, R> method) {
-    return ownCalls.contains(method.id()) ? ViewApi.forView(view, method) : method;
+    if (method.id() == LogApi.CHANGES.id()) {
+      return ViewApi.forView(edition.view(), method);
+    }
+    return ownCalls.contains(method.id()) ? edition.callFor(method) : method;
+  }
+
+  /** The log keeps no keys, so each call for changes names one. */
+  @SuppressWarnings("unchecked")
+  private <Q> Q keyed(Q request) {
+    return request instanceof LogApi.ChangesQuery query ? (Q) query.keyedBy(edition.key()) : request;
   }
 
   @Override
@@ -121,18 +132,18 @@ final class ViewHost implements Host {
       @Override
       public <Q, R> void call(
           int node, Method<Q, R> method, Q request, Duration timeout, Reply<R> reply) {
-        loop.call(node, own(method), request, timeout, reply);
+        loop.call(node, own(method), keyed(request), timeout, reply);
       }
 
       @Override
       public <Q, R> void transfer(
           Lane lane, int node, Method<Q, R> method, Q request, Duration patience, Reply<R> reply) {
-        loop.transfer(lane, node, own(method), request, patience, reply);
+        loop.transfer(lane, node, own(method), keyed(request), patience, reply);
       }
 
       @Override
       public <Q> void send(int node, Method<Q, ?> method, Q request) {
-        loop.send(node, own(method), request);
+        loop.send(node, own(method), keyed(request));
       }
 
       @Override

@@ -1,5 +1,6 @@
 package feedshift.store.serve;
 
+import feedshift.views.optional.OwnerHash;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Role;
 import feedshift.core.config.View;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ViewReads {
   private static final byte[] NO_CELL = {};
 
-  private record Readable(Copies copies, List<Table> tables, Fence fence) {}
+  private record Readable(Copies copies, List<Table> tables, OwnerHash owners, Fence fence) {}
 
   private final Role role;
   private final KnownStretches knownStretches;
@@ -38,10 +39,11 @@ final class ViewReads {
     this.knownStretches = knownStretches;
   }
 
-  void bar(View view, Copies copies, BitSet shards) {
+  /** From now on, this edition answers for its view. */
+  void bar(ViewApi.Edition edition, Copies copies, BitSet shards) {
     views.put(
-        view,
-        new Readable(copies, Derivation.of(view).tables(), new Fence(EnumSet.of(role), shards)));
+        edition.view(),
+        new Readable(copies, Derivation.of(edition.view()).tables(), new OwnerHash(edition.key()), new Fence(EnumSet.of(role), shards)));
   }
 
   ViewApi.Found read(ViewApi.ReadQuery query, ReadBudget budget) {
@@ -59,22 +61,26 @@ final class ViewReads {
         shards.read(
             shard,
             () ->
-                items.addAll(Switches.read(shard.snapshot(), table, list, budget, knownStretches)));
+                items.addAll(Switches.read(shard.snapshot(), table, view.owners, list, budget, knownStretches)));
       }
-      return new ViewApi.Found(cells(query, view.tables, shards), items);
+      return new ViewApi.Found(cells(query, view, shards), items);
     }
   }
 
   private static List<byte[]> cells(
-      ViewApi.ReadQuery query, List<Table> tables, OpenShards shards) {
+      ViewApi.ReadQuery query, Readable view, OpenShards shards) {
     long[] keys = query.cells();
     Opened[] shardOfKey = new Opened[keys.length / ViewApi.ReadQuery.CELL_WIDTH];
     Lookups lookups = new Lookups(shardOfKey.length);
     for (int key = 0, at = 0; key < shardOfKey.length; key++, at += ViewApi.ReadQuery.CELL_WIDTH) {
       int shard = (int) keys[at];
       shardOfKey[key] = shards.open(shard, query.epochs()[shard]);
-      lookups.add(
-          shardOfKey[key].snapshot(), tables.get((int) keys[at + 1]), keys[at + 2], keys[at + 3]);
+      // Gateways of 0.9.3 name no owners, and are gone before any view has a key.
+      long row =
+          view.owners.equals(OwnerHash.PUBLIC)
+              ? keys[at + 2]
+              : view.owners.moved(keys[at + 2], query.owners()[key]);
+      lookups.add(shardOfKey[key].snapshot(), view.tables.get((int) keys[at + 1]), row, keys[at + 3]);
     }
     lookups.prepare();
     List<byte[]> cells = new ArrayList<>(shardOfKey.length);

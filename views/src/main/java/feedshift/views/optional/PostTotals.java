@@ -55,7 +55,7 @@ public final class PostTotals implements Part {
   }
 
   public CellKey sumsOf(Subject kind, long subject) {
-    return new CellKey(sums.id(), subject, kind.ordinal());
+    return new CellKey(sums.id(), subject, kind.ordinal(), OwnerHash.NOBODY);
   }
 
   @Override
@@ -66,7 +66,7 @@ public final class PostTotals implements Part {
   /** Takes a post or a delete. */
   void derive(EventView event, ViewChanges out) {
     long author = event.actor();
-    long identity = Bytes.mix(author, PostState.postId(event));
+    long identity = Bytes.mix(out.owners().of(author) + PostState.postId(event));
     if (event.type().isPost()) {
       int bits = event.rating() << RATING_SHIFT | (event.type().ordinal() + 1);
       writeBoth(author, event.subject(), identity, event.contentHash(), bits, out);

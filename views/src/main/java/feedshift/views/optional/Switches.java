@@ -44,11 +44,6 @@ public final class Switches implements Part {
             new Table(firstId + 2, name + "_counts", false, (Table.CellMerger) SumCell::merge));
   }
 
-  /** Subjects of one owner never share a row. */
-  public static long rowOf(long owner, long subject) {
-    return (Bytes.mix(owner) + subject) & Long.MAX_VALUE;
-  }
-
   /** At (row, user), each owner in rising order with the {@link FollowState} of its subject. */
   public Table states() {
     return tables.get(0);
@@ -68,16 +63,16 @@ public final class Switches implements Part {
 
   /** The cell with a user's switch, which {@link #stateIn} reads. */
   public CellKey stateOf(long owner, long subject, long user) {
-    return new CellKey(states().id(), rowOf(owner, subject), user);
+    return new CellKey(states().id(), OwnerHash.PUBLIC.rowOf(owner, subject), user, owner);
   }
 
   public CellKey countOf(long owner, long subject) {
-    return new CellKey(counts().id(), rowOf(owner, subject), owner);
+    return new CellKey(counts().id(), OwnerHash.PUBLIC.rowOf(owner, subject), owner, owner);
   }
 
   public ViewApi.ListStretch stretchOf(
       int shard, long owner, long subject, ViewApi.@Nullable Item after, int limit) {
-    return new ViewApi.ListStretch(shard, lists().id(), rowOf(owner, subject), owner, after, limit);
+    return new ViewApi.ListStretch(shard, lists().id(), OwnerHash.PUBLIC.rowOf(owner, subject), owner, after, limit);
   }
 
   @Override
@@ -90,10 +85,11 @@ public final class Switches implements Part {
     return new SwitchAdvance(this, space);
   }
 
-  /** Writes the change by which an event sets a user's switch. */
-  static void flip(
-      long owner, long subject, long user, boolean isOn, EventView event, ByteWriter out) {
-    out.putLong(rowOf(owner, subject)).putLong(user).putVarLong(owner);
+  /** Writes the change by which an event sets a user's switch, to the shard of {@code placer}. */
+  void flip(
+      long placer, long owner, long subject, long user, boolean isOn, EventView event, ViewChanges changes) {
+    ByteWriter out = changes.to(this, placer);
+    out.putLong(changes.owners().rowOf(owner, subject)).putLong(user).putVarLong(owner);
     FollowState.write(FollowState.stamp(event.time(), isOn), event.id(), out);
   }
 
@@ -138,13 +134,14 @@ public final class Switches implements Part {
   public static List<ViewApi.Item> read(
       Snapshot snapshot,
       Table table,
+      OwnerHash owners,
       ViewApi.ListStretch list,
       ReadBudget budget,
       KnownStretches known) {
     ViewApi.Item start = list.after();
     FeedKey after = start == null ? null : new FeedKey(start.time(), start.user(), list.owner());
     FeedReader reader = new FeedReader(new StoreApi.Stretch(after, list.limit()), budget, known);
-    reader.addList(snapshot, table, list.row(), list.owner());
+    reader.addList(snapshot, table, owners.moved(list.row(), list.owner()), list.owner());
     return IntStream.range(0, FeedEntries.count(reader.entries()))
         .mapToObj(i -> FeedEntries.key(reader.entries(), i))
         .map(key -> new ViewApi.Item(key.time(), key.id()))

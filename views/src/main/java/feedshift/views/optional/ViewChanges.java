@@ -1,5 +1,6 @@
 package feedshift.views.optional;
 
+import feedshift.core.api.ViewApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Sharding;
@@ -20,6 +21,7 @@ import java.util.List;
  */
 public final class ViewChanges {
   private final View view;
+  private final OwnerHash owners;
   private final Derivation derivation;
   private final Sharding sharding;
   private final Place end;
@@ -32,8 +34,9 @@ public final class ViewChanges {
   private long offset;
 
   /** Takes a directory that covers the range's end. It is not used afterwards. */
-  public ViewChanges(View view, Sharding sharding, PostDirectory directory, Place from, Place to) {
-    this.view = view;
+  public ViewChanges(ViewApi.Edition edition, Sharding sharding, PostDirectory directory, Place from, Place to) {
+    view = edition.view();
+    owners = new OwnerHash(edition.key());
     this.sharding = sharding;
     derivation = Derivation.of(view);
     end = to;
@@ -48,6 +51,10 @@ public final class ViewChanges {
     this.stream = stream;
     this.offset = offset;
     derivation.derive(event, this);
+  }
+
+  OwnerHash owners() {
+    return owners;
   }
 
   /** Begins a change to a part, in the shard of a user or restaurant. */

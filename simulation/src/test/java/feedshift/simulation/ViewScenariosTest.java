@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import java.util.function.Supplier;
+import feedshift.core.config.ClusterVersion;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.core.config.View.GRAPH;
@@ -159,6 +161,48 @@ class ViewScenariosTest {
           s.operator.verify(EAST);
 
           assertThat(calls).contains(ViewApi.forView(LIKES, ShipApi.PIECE).name());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"idle", "moved", "finished"})
+  void viewsWithoutAKeyAreRebuiltWithOneAndNoReadFails(String state) {
+    Scenario.play(
+        13,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          views.tellControl(EAST, ClusterVersion.V0_9_3);
+          views.buildAll();
+          if (!state.equals("idle")) {
+            s.operator.reach("start", "moved");
+          }
+          if (state.equals("finished")) {
+            s.operator.reach("finish", "finished");
+          }
+          s.clients.readViews();
+          int node = s.east(state.equals("idle") ? Role.LIST : Role.ROW)[0];
+          Supplier<List<String>> editions = () -> s.world.disk(node).folder(GRAPH.folder()).list();
+          assertThat(editions.get()).isNotEmpty().noneMatch(name -> name.startsWith("graph-"));
+
+          views.tellControl(EAST, ClusterVersion.NEWEST);
+          Set<String> details = new HashSet<>();
+          for (int read = 0; read < 300; read++) {
+            assertThat(s.app.once(EAST, App.read(WITH_LIKES)).text())
+                .contains("\"likers\":" + FANS, "\"liked\":false");
+            assertThat(s.app.once(EAST, App.read("/v1/totals?users=" + AUTHOR)).text())
+                .contains("\"reviews\":1,", "\"followers\":" + FANS);
+            details.add(views.status(EAST, GRAPH).required("detail").asString());
+            s.runMillis(20);
+          }
+          assertThat(details).anyMatch(detail -> detail.contains("rebuilt with a secret key"));
+          assertThat(Views.serves(views.status(EAST, GRAPH))).isTrue();
+
+          s.clients.excusing(() -> {
+            s.cluster.kill(node);
+            s.cluster.start(node);
+          });
+          assertThat(editions.get()).singleElement().asString().startsWith("graph-");
         });
   }
 

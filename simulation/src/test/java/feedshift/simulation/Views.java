@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import feedshift.core.config.Role;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Dc;
 import feedshift.core.config.View;
 import java.time.Duration;
@@ -39,6 +41,21 @@ final class Views {
     }
   }
 
+  /**
+   * Enables both views as a leader of release 0.9.3 did. Each is built without a key, serves, and
+   * is then rebuilt with one.
+   */
+  void enableWithoutKeys(Dc dc) {
+    tellControl(dc, ClusterVersion.V0_9_3);
+    Arrays.stream(View.values()).forEach(view -> enable(dc, view));
+    tellControl(dc, ClusterVersion.NEWEST);
+  }
+
+  void tellControl(Dc dc, ClusterVersion version) {
+    Arrays.stream(cluster.nodes(dc, Role.CONTROL))
+        .forEach(node -> cluster.files.layoutOf(node).startAt(version));
+  }
+
   void buildAll() {
     enableAll();
     awaitAll();
@@ -64,8 +81,10 @@ final class Views {
     }
   }
 
+  /** Whether the view serves, and is not being rebuilt. */
   static boolean serves(JsonNode status) {
-    return status.required("state").asString().equals("serving");
+    return status.required("state").asString().equals("serving")
+        && status.required("detail").asString().isEmpty();
   }
 
   void await(Dc dc, View view, Predicate<JsonNode> test) {

@@ -22,6 +22,9 @@ final class ViewsChore implements Chore {
   @Override
   public void prepare() {
     run.trial.clients.readViews();
+    if (run.random.nextInt(3) == 0) {
+      views.enableWithoutKeys(Dc.EAST);
+    }
   }
 
   @Override

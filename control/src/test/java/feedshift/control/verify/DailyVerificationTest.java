@@ -51,8 +51,9 @@ class DailyVerificationTest {
     bench.command(Action.START, false);
     bench.runUntil(ShardState.READY);
     bench.store(LIST).damage(0);
-    passATurn();
-    assertThat(bench.shard(0).mismatch()).contains("list-4");
+    bench.wallOffset += TURN_MILLIS;
+    bench.runUntil(() -> bench.shard(0).mismatch().contains("list-4"));
+    bench.runUntil(ShardState.READY);
     assertThat(bench.store(LIST).isWrong(0)).isFalse();
   }
 

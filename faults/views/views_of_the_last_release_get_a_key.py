@@ -9,7 +9,7 @@ import os
 
 from fs import until
 from operator_lib import Deployed, main, say
-from optional_lib import MAX, Traffic, like, mix, views
+from optional_lib import MAX, Load, like, mix, views
 from release_lib import LAST_RELEASE, built
 
 
@@ -22,7 +22,7 @@ def body(bin, control):
             gateways = c.names("east", "gateway")
             chosen = [like(5000, author, author, -mix(author) & MAX) for author in range(100, 2100)]
             c.save(chosen, gateways[0])
-            traffic = Traffic(c, gateways)
+            traffic = Load(c, gateways)
             traffic.model.add(chosen)
             c.bin = bin
             # A pause keeps the rebuild apart from the restarts, in which calls to the restarted gateway fail.

@@ -51,7 +51,9 @@ final class Views {
     tellControl(dc, ClusterVersion.NEWEST);
   }
 
+  /** The nodes of a cluster whose machines have no files of their own share one layout. */
   void tellControl(Dc dc, ClusterVersion version) {
+    cluster.layout.startAt(version);
     Arrays.stream(cluster.nodes(dc, Role.CONTROL))
         .forEach(node -> cluster.files.layoutOf(node).startAt(version));
   }

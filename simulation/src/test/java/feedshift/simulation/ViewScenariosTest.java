@@ -1,7 +1,5 @@
 package feedshift.simulation;
 
-import java.util.function.Supplier;
-import feedshift.core.config.ClusterVersion;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.core.config.View.GRAPH;
@@ -15,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.ShipApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
@@ -23,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,8 +1,8 @@
 package feedshift.simulation;
 
-import feedshift.core.config.Role;
 import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
 import feedshift.core.config.View;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,29 +1,28 @@
 package feedshift.store;
 
-import feedshift.store.space.ListForecast;
-import feedshift.runtime.Disk;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Comparator;
-import java.util.TreeMap;
-import feedshift.core.api.ViewApi.Edition;
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.Served;
 import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.core.api.HistoryApi;
 import feedshift.core.api.StoreApi;
 import feedshift.core.api.ViewApi;
+import feedshift.core.api.ViewApi.Edition;
 import feedshift.core.config.View;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.Disk;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.Copies;
 import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
+import feedshift.store.space.ListForecast;
 import java.util.Collection;
-import java.util.EnumMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -120,7 +119,9 @@ final class Layers {
         parts[1 + view.view().ordinal()] = hash(0, report.digest(), firstBucket);
       }
     }
-    return report.digest().length > mainBuckets ? report.serving(new Served(served, parts)) : report;
+    return report.digest().length > mainBuckets
+        ? report.serving(new Served(served, parts))
+        : report;
   }
 
   private static long hash(long seed, long[] digest, int firstBucket) {

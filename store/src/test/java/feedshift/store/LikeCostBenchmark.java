@@ -1,7 +1,7 @@
 package feedshift.store;
 
-import feedshift.core.api.ViewApi;
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
@@ -162,7 +162,8 @@ public final class LikeCostBenchmark {
   private ChangeSet derive(List<EventView> likes) {
     PostDirectory noPosts = new PostDirectory(new RunsSnapshot(List.of()));
     if (isView) {
-      ViewChanges changes = new ViewChanges(ViewApi.Edition.drawn(View.LIKES, 0), SHARDING, noPosts, START, START);
+      ViewChanges changes =
+          new ViewChanges(ViewApi.Edition.drawn(View.LIKES, 0), SHARDING, noPosts, START, START);
       likes.forEach(like -> changes.add(like, Dc.EAST, 0));
       return changes.finish();
     }

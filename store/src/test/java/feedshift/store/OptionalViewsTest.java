@@ -1,10 +1,8 @@
 package feedshift.store;
 
-import feedshift.views.optional.OwnerHash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.LogApi.Place;
-import feedshift.core.api.ViewApi;
 import feedshift.core.api.ViewApi.Item;
 import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
@@ -34,6 +32,7 @@ import feedshift.views.feeds.ReadBudget;
 import feedshift.views.optional.Derivation;
 import feedshift.views.optional.Graph;
 import feedshift.views.optional.Likes;
+import feedshift.views.optional.OwnerHash;
 import feedshift.views.optional.PostTotals;
 import feedshift.views.optional.Switches;
 import feedshift.views.sort.Scratch;
@@ -329,8 +328,7 @@ class OptionalViewsTest {
       long subject,
       @Nullable Item after,
       int limit) {
-    var stretch =
-        switches.stretchOf(0, owner, subject, after, limit);
+    var stretch = switches.stretchOf(0, owner, subject, after, limit);
     return Switches.read(
         snapshot, switches.lists(), OWNERS, stretch, ReadBudget.usual(), new KnownStretches(0));
   }

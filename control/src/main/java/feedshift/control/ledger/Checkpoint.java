@@ -3,7 +3,6 @@ package feedshift.control.ledger;
 import feedshift.core.api.ControlApi.AuditEntry;
 import feedshift.core.api.Cut;
 import feedshift.core.api.Eras;
-import feedshift.core.api.ViewApi;
 import feedshift.core.config.Layout;
 import feedshift.runtime.Codec;
 import feedshift.runtime.Disk;
@@ -54,8 +53,8 @@ public record Checkpoint(
 
   /**
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
-   * 0.5.0 before the eras, 0.7.0 before the sound cuts, 0.8.0 before the second move, 0.9.0
-   * before the growing shards, and 0.9.3 before the views' keys.
+   * 0.5.0 before the eras, 0.7.0 before the sound cuts, 0.8.0 before the second move, 0.9.0 before
+   * the growing shards, and 0.9.3 before the views' keys.
    */
   public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(14);
 

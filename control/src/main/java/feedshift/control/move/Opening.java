@@ -1,6 +1,5 @@
 package feedshift.control.move;
 
-import feedshift.control.views.ViewKeeper;
 import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Decision;
 import feedshift.control.ledger.ReplicaAssignment;
@@ -8,6 +7,7 @@ import feedshift.control.ledger.RowStores;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.StoreLedger;
+import feedshift.control.views.ViewKeeper;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -49,7 +49,9 @@ public final class Opening {
                         : finished(target, dc, number)))
             .toList();
     List<ViewApi.State> views =
-        first.config().views().stream().map(view -> ViewApi.State.fromTheStart(ViewKeeper.newEdition(first, view, 0))).toList();
+        first.config().views().stream()
+            .map(view -> ViewApi.State.fromTheStart(ViewKeeper.newEdition(first, view, 0)))
+            .toList();
     return new Decision(
         1,
         Collections.nCopies(first.streams(), 0L),

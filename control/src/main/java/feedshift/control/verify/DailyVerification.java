@@ -42,7 +42,8 @@ public final class DailyVerification {
       return isTooFar ? new VerifyTurn(number, nextAt) : null;
     }
     // The target of a second move is compared with its source as a whole, so one turn is enough.
-    boolean isCovered = !isAlone && fleet.isSecondMove() && number > 0 && !fleet.hasLostListCopies(number);
+    boolean isCovered =
+        !isAlone && fleet.isSecondMove() && number > 0 && !fleet.hasLostListCopies(number);
     Shard shard = shards[number];
     if (!isCovered && isAtRest(shard) && hasWitnesses(fleet, number, shard)) {
       shards[number] =

@@ -1,19 +1,19 @@
 package feedshift.control.views;
 
-import java.util.ArrayList;
-import feedshift.core.config.Layout;
-import feedshift.core.api.ViewApi.Edition;
-import feedshift.core.config.ClusterVersion;
 import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Shard;
 import feedshift.control.verify.Verifier;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ViewApi;
+import feedshift.core.api.ViewApi.Edition;
 import feedshift.core.api.ViewApi.Phase;
 import feedshift.core.api.ViewApi.State;
 import feedshift.core.api.ViewApi.States;
+import feedshift.core.config.ClusterVersion;
+import feedshift.core.config.Layout;
 import feedshift.core.config.View;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -128,7 +128,9 @@ public final class ViewKeeper {
         if (wanted.contains(view)) {
           next.add(begin(view));
         }
-      } else if (mayRebuild && editions.getFirst().phase() == Phase.SERVING && editions.getFirst().key() == 0) {
+      } else if (mayRebuild
+          && editions.getFirst().phase() == Phase.SERVING
+          && editions.getFirst().key() == 0) {
         mayRebuild = false;
         next.add(editions.getFirst());
         next.add(new State(newEdition(layout, view, ledger.version()), Phase.BUILDING, 0));

@@ -1,9 +1,9 @@
 package feedshift.core.api;
 
-import feedshift.runtime.SecretHash;
-import feedshift.runtime.Bytes;
 import feedshift.core.config.View;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.Method;
+import feedshift.runtime.SecretHash;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -124,7 +124,8 @@ public final class ViewApi {
           Arrays.stream(View.values())
               .map(view -> of(view, of(view, earlier).phase == Phase.OFF ? survivors : earlier))
               .filter(state -> state.phase != Phase.OFF)
-              .map(state -> state.phase.isPartOfCopies() ? State.fromTheStart(state.edition()) : state)
+              .map(state ->
+                  state.phase.isPartOfCopies() ? State.fromTheStart(state.edition()) : state)
               .toList();
       return enabled.isEmpty() ? null : new States(enabled);
     }

@@ -1,10 +1,9 @@
 package feedshift.log.serve;
 
-import feedshift.core.api.ViewApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Sharding;
-import feedshift.core.config.View;
 import feedshift.views.changes.ChangeSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +24,8 @@ public final class ChangeCache {
    * A range of one partition, the shards that its changes are grouped by, and their view if they
    * have one.
    */
-  record Range(int partition, Place from, Place to, Sharding sharding, ViewApi.@Nullable Edition view) {}
+  record Range(
+      int partition, Place from, Place to, Sharding sharding, ViewApi.@Nullable Edition view) {}
 
   /** The changes from a range's start to {@code reached}. */
   record Derived(Place reached, ChangeSet changes, LogApi.Ends ends) {}

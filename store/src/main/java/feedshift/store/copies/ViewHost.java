@@ -2,7 +2,6 @@ package feedshift.store.copies;
 
 import feedshift.core.api.LogApi;
 import feedshift.core.api.ViewApi;
-import feedshift.core.config.View;
 import feedshift.runtime.CpuTimes;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
@@ -42,7 +41,8 @@ final class ViewHost implements Host {
     this.host = host;
     this.edition = edition;
     Disk ofView = new Folder(host.disk(), edition.view().folder());
-    // The name keeps a copy from ever being read under another key, as after control's disks go back.
+    // The name keeps a copy from ever being read under another key, as after control's disks go
+    // back.
     folder = edition.isKeyed() ? new Folder(ofView, edition.toString()) : ofView;
   }
 
@@ -77,7 +77,9 @@ final class ViewHost implements Host {
   /** The log keeps no keys, so each call for changes names one. */
   @SuppressWarnings("unchecked")
   private <Q> Q keyed(Q request) {
-    return request instanceof LogApi.ChangesQuery query ? (Q) query.keyedBy(edition.key()) : request;
+    return request instanceof LogApi.ChangesQuery query
+        ? (Q) query.keyedBy(edition.key())
+        : request;
   }
 
   @Override

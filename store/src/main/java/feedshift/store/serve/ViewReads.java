@@ -1,6 +1,5 @@
 package feedshift.store.serve;
 
-import feedshift.views.optional.OwnerHash;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Role;
 import feedshift.core.config.View;
@@ -14,6 +13,7 @@ import feedshift.store.serve.OpenShards.Opened;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
 import feedshift.views.optional.Derivation;
+import feedshift.views.optional.OwnerHash;
 import feedshift.views.optional.Switches;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +43,11 @@ final class ViewReads {
   void bar(ViewApi.Edition edition, Copies copies, BitSet shards) {
     views.put(
         edition.view(),
-        new Readable(copies, Derivation.of(edition.view()).tables(), new OwnerHash(edition.key()), new Fence(EnumSet.of(role), shards)));
+        new Readable(
+            copies,
+            Derivation.of(edition.view()).tables(),
+            new OwnerHash(edition.key()),
+            new Fence(EnumSet.of(role), shards)));
   }
 
   ViewApi.Found read(ViewApi.ReadQuery query, ReadBudget budget) {
@@ -61,14 +65,15 @@ final class ViewReads {
         shards.read(
             shard,
             () ->
-                items.addAll(Switches.read(shard.snapshot(), table, view.owners, list, budget, knownStretches)));
+                items.addAll(
+                    Switches.read(
+                        shard.snapshot(), table, view.owners, list, budget, knownStretches)));
       }
       return new ViewApi.Found(cells(query, view, shards), items);
     }
   }
 
-  private static List<byte[]> cells(
-      ViewApi.ReadQuery query, Readable view, OpenShards shards) {
+  private static List<byte[]> cells(ViewApi.ReadQuery query, Readable view, OpenShards shards) {
     long[] keys = query.cells();
     Opened[] shardOfKey = new Opened[keys.length / ViewApi.ReadQuery.CELL_WIDTH];
     Lookups lookups = new Lookups(shardOfKey.length);
@@ -80,7 +85,8 @@ final class ViewReads {
           view.owners.equals(OwnerHash.PUBLIC)
               ? keys[at + 2]
               : view.owners.moved(keys[at + 2], query.owners()[key]);
-      lookups.add(shardOfKey[key].snapshot(), view.tables.get((int) keys[at + 1]), row, keys[at + 3]);
+      lookups.add(
+          shardOfKey[key].snapshot(), view.tables.get((int) keys[at + 1]), row, keys[at + 3]);
     }
     lookups.prepare();
     List<byte[]> cells = new ArrayList<>(shardOfKey.length);

@@ -10,7 +10,6 @@ import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
-import feedshift.runtime.Bytes;
 import feedshift.views.digest.SharedCells;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.FeedTables;
@@ -72,7 +71,8 @@ public final class Switches implements Part {
 
   public ViewApi.ListStretch stretchOf(
       int shard, long owner, long subject, ViewApi.@Nullable Item after, int limit) {
-    return new ViewApi.ListStretch(shard, lists().id(), OwnerHash.PUBLIC.rowOf(owner, subject), owner, after, limit);
+    return new ViewApi.ListStretch(
+        shard, lists().id(), OwnerHash.PUBLIC.rowOf(owner, subject), owner, after, limit);
   }
 
   @Override
@@ -87,7 +87,13 @@ public final class Switches implements Part {
 
   /** Writes the change by which an event sets a user's switch, to the shard of {@code placer}. */
   void flip(
-      long placer, long owner, long subject, long user, boolean isOn, EventView event, ViewChanges changes) {
+      long placer,
+      long owner,
+      long subject,
+      long user,
+      boolean isOn,
+      EventView event,
+      ViewChanges changes) {
     ByteWriter out = changes.to(this, placer);
     out.putLong(changes.owners().rowOf(owner, subject)).putLong(user).putVarLong(owner);
     FollowState.write(FollowState.stamp(event.time(), isOn), event.id(), out);

@@ -1,7 +1,7 @@
 package feedshift.views.optional;
 
-import feedshift.core.api.ViewApi;
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
@@ -34,7 +34,8 @@ public final class ViewChanges {
   private long offset;
 
   /** Takes a directory that covers the range's end. It is not used afterwards. */
-  public ViewChanges(ViewApi.Edition edition, Sharding sharding, PostDirectory directory, Place from, Place to) {
+  public ViewChanges(
+      ViewApi.Edition edition, Sharding sharding, PostDirectory directory, Place from, Place to) {
     view = edition.view();
     owners = new OwnerHash(edition.key());
     this.sharding = sharding;

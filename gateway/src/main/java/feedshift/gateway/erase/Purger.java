@@ -4,6 +4,7 @@ import feedshift.core.api.ControlApi;
 import feedshift.core.api.Cut;
 import feedshift.core.api.DcState;
 import feedshift.core.api.ErasureApi;
+import feedshift.core.api.HeldBack;
 import feedshift.core.api.Positions;
 import feedshift.core.api.RetiredStores;
 import feedshift.core.config.Dc;
@@ -111,9 +112,11 @@ public final class Purger {
     long[] saved = new long[layout.streams()];
     if (node.isAlone()) {
       // An abandoned side cannot say what it has saved, but its deletes that are here count.
+      HeldBack held = node.heldBack();
       for (int partition = 0; partition < layout.partitions(); partition++) {
         int stream = layout.stream(node.dc().other(), partition);
-        saved[stream] = node.safeCut().positions()[stream];
+        saved[stream] =
+            held == null ? node.safeCut().positions()[stream] : held.mirrored()[partition];
       }
     }
     LogPoll poll = new LogPoll(layout, loop);
@@ -227,7 +230,7 @@ public final class Purger {
     nextRound.cancel();
     survey(survey -> {
       foundObstacle = "";
-      pass(raised(survey.orders(state.lineage()), survey), state);
+      pass(raised(due(survey.orders(state.lineage())), survey), state);
     });
   }
 
@@ -254,6 +257,18 @@ public final class Purger {
         held.purge(),
         held.wanted(),
         Positions.max(held.horizon(), shown.positions()));
+  }
+
+  /** A delete that is held back has no effect yet, so a purge covers it only once it is shown. */
+  ErasureApi.Orders due(ErasureApi.Orders orders) {
+    long[] wanted = orders.wanted().clone();
+    for (int partition = 0;
+        node.hasAbandonedPeer() && partition < layout.partitions();
+        partition++) {
+      int stream = layout.stream(node.dc().other(), partition);
+      wanted[stream] = Math.min(wanted[stream], node.safeCut().positions()[stream]);
+    }
+    return new ErasureApi.Orders(orders.lineage(), orders.purge(), wanted, orders.horizon());
   }
 
   /** Whether a purge waits for the horizon to rise. */

@@ -1,13 +1,14 @@
-"""A cluster that was deployed without zones has two control nodes, and two replicas of some partitions and shards, in zone a.
+"""A cluster of release 0.9.3 has two control nodes, and two replicas of some partitions and shards, in zone a.
 
-Under writes, the operator follows the runbook: name the zones, check, mend, rebalance, and move a control node. Then zone a is lost.
-Right: naming moves nothing, the check and the alert's gauge tell each risk until it is mended, and no call fails afterwards.
+Under writes, the operator upgrades it and follows the runbook: name the zones, check, mend, rebalance, and move a control node. Then zone a is lost.
+Right: naming waits for the upgrade and moves nothing, the check and the alert's gauge tell each risk until it is mended, and no call fails afterwards.
 """
 
 import os
 
 from fs import until
-from operator_lib import main, say
+from operator_lib import SetUp, main, say
+from release_lib import LAST_RELEASE, built
 from writers_lib import Writers
 from zones_lib import FLAGS, Small, lose_zone
 
@@ -15,7 +16,7 @@ LINES = ["ea1 east 1 gateway,log,control,row", "ea2 east 1 log,control,row", "eb
 
 
 def body(bin, _):
-    with Small(bin, LINES, *FLAGS, "--partitions", "5") as c, Writers(c, "eb1") as writers:
+    with built(LAST_RELEASE) as old, Small(old, LINES, *FLAGS, "--partitions", "5") as c, Writers(c, "eb1") as writers:
         risks = lambda: sum(c.metric(name, "feedshift_control_zone_risks").get("", 0) for name in c.names("east", "control"))
         copies = lambda: [shard["rows"] for shard in c.shards("east")]
 
@@ -28,10 +29,17 @@ def body(bin, _):
             c.must(*command)
             c.spread()
 
-        if not check_says("No zones are known"):
-            return False, "the check does not say that it knows of no zones"
         before, hosts = copies(), os.path.join(c.top, "desk", "zoned-hosts")
         c.put(hosts, "".join("%s zone=%s\n" % (line, line[1]) for line in LINES))
+        c.bin = bin
+        if "cluster version" not in c.run("zones", "name", hosts).stderr or "zone" in c.node("ea1"):
+            return False, "zones were named for nodes that cannot read them"
+        c.must("nodes", "restart", timeout=300)
+        if not until(lambda: c.get("eb1", "/v1/admin/migration")[1]["cluster_version"]["recorded"] != "0.9.3", 20):
+            raise SetUp("the upgrade is not recorded")
+
+        if not check_says("No zones are known"):
+            return False, "the check does not say that it knows of no zones"
         edit("zones", "name", hosts)
         if not until(lambda: risks() == 3, 15) or not check_says("control nodes are only in zone a and zone b", "log partitions", "shards"):
             return False, "the three risks are not told; the gauge has %s" % risks()

@@ -1,5 +1,6 @@
 package feedshift.cli.cluster;
 
+import feedshift.core.config.Zones;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.DeployPlanner;
 import feedshift.cli.sizing.Heaps;
@@ -93,9 +94,11 @@ public final class LocalPlan {
             .filter(node -> node.dc() == dc && node.roles().contains(role))
             .toList();
     String name = dc + "-" + role + "-" + (like.size() + 1);
+    // If someone has named zones, the nodes of a role go on taking them in turn.
+    String zone = like.get(Math.max(0, like.size() - Zones.LEAST)).zone();
     Node added =
         Node.unplaced(name, dc, List.of(role), like.getFirst().cores(), like.getFirst().heapMb())
-            .withCacheMb(like.getFirst().cacheMb());
+            .withCacheMb(like.getFirst().cacheMb()).inZone(zone);
     return placed(NodeChanges.append(config, added), folder, config.nodes().getFirst().port());
   }
 

@@ -1,5 +1,8 @@
 package feedshift.cli.cluster;
 
+import feedshift.core.config.ClusterVersion;
+import feedshift.core.api.VersionApi;
+import feedshift.core.api.DcState;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
@@ -69,6 +72,30 @@ public final class ZoneChanges {
                   Collectors.joining(
                       "; ", "the loss of one zone would then not be survived: ", remedy)));
     }
+  }
+
+  /** A node of release 0.9.3 would refuse a file with zones, and not start again. */
+  static void requireReadable(ClusterConfig before, ClusterConfig after) {
+    if (namesAny(before) || !namesAny(after)) {
+      return;
+    }
+    try (Probe probe = new Probe(before)) {
+      List<DcState> states = before.dcs().stream().map(probe::state).filter(Objects::nonNull).toList();
+      if (!states.isEmpty() && states.stream().noneMatch(ZoneChanges::knowsZones)) {
+        throw Failure.failed(
+            "zones need cluster version %s: upgrade all nodes. migrate status names those that are behind"
+                .formatted(ClusterVersion.V0_10_0.release()));
+      }
+    }
+  }
+
+  private static boolean namesAny(ClusterConfig config) {
+    return config.dcs().stream().anyMatch(dc -> Zones.areNamed(config, dc));
+  }
+
+  private static boolean knowsZones(DcState state) {
+    VersionApi.Recorded recorded = state.clusterVersion();
+    return recorded != null && recorded.number() >= ClusterVersion.V0_10_0.number();
   }
 
   /** A new machine names its zone if its data center's others do, and only then. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.util.Set;
+import feedshift.gateway.routing.Hubs;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.Machine;
 import feedshift.cli.sizing.Plans;
@@ -158,17 +160,32 @@ class ZonesTest {
   @ParameterizedTest
   @ValueSource(ints = {60, 150, 488})
   void aLargeClusterAlsoKeepsTheListCopiesOfItsContentApart(int machines) {
-    List<String> hosts =
-        IntStream.range(0, machines)
-            .mapToObj(
-                i -> "n%d east %d zone=z%d".formatted(i, machines < 100 ? 4 : 1, 3 * i / machines))
-            .toList();
-    Layout layout = new Layout(deploy(hosts));
+    Layout layout = new Layout(deploy(zoneByZone(machines)));
     assertSurvivesAnyZone(layout, Dc.EAST);
     for (int shard = layout.sharding().feedShards(); shard < layout.shards(); shard++) {
       int[] copies = layout.listNodes(Dc.EAST, shard);
       assertThat(zonesOf(layout, copies).stream().distinct()).hasSize(Math.min(copies.length, 3));
     }
+  }
+
+  @Test
+  void noZoneHasAllHubsOfAJobOrAllGatewaysForWrites() {
+    Layout large = new Layout(deploy(zoneByZone(488)));
+    Hubs hubs = new Hubs(large, large.nodes(Dc.EAST, Role.GATEWAY)[0]);
+    List<int[]> jobs = new ArrayList<>(List.of(hubs.forCuts(), hubs.forSamples()));
+    IntStream.range(0, hubs.groups()).mapToObj(hubs::forAppends).forEach(jobs::add);
+    assertThat(jobs).allMatch(job -> Set.copyOf(zonesOf(large, job)).size() > 1);
+
+    Layout small = new Layout(deploy(zoneByZone(42)));
+    int[] forWrites =
+        IntStream.of(small.nodes(Dc.EAST, Role.GATEWAY)).filter(small::isWriteGateway).toArray();
+    assertThat(Set.copyOf(zonesOf(small, forWrites))).hasSizeGreaterThan(1);
+  }
+
+  private static List<String> zoneByZone(int machines) {
+    return IntStream.range(0, machines)
+        .mapToObj(i -> "n%d east %d zone=z%d".formatted(i, machines < 100 ? 4 : 1, 3 * i / machines))
+        .toList();
   }
 
   @Property(tries = 200, seed = "63")

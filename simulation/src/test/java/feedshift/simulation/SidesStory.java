@@ -206,6 +206,10 @@ final class SidesStory {
     commands.abandon(gone);
     cluster.diary.count("abandonments", 1);
     run.step("the " + gone.other() + " goes on alone");
+    if (random.nextBoolean()) {
+      commands.showRest(gone);
+      run.step("the " + gone.other() + " holds nothing back");
+    }
   }
 
   /** Half of the time the side stays alone until every procedure that has begun has ended there. */

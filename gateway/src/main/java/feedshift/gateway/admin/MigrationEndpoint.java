@@ -274,6 +274,7 @@ public final class MigrationEndpoint {
     }
     if (node.hasAbandonedPeer()) {
       json.name("abandoned").string(node.dc().other().toString());
+      json.name("held_back").number(node.heldBackBy(status.visible()));
     }
     writeClusterVersion(json);
     json.name("version").number(status.version());

@@ -50,7 +50,7 @@ public final class PurgeEndpoint {
 
   public void status(Exchange exchange) {
     purger.survey(first -> {
-      ErasureApi.Orders orders = first.orders(node.lineage());
+      ErasureApi.Orders orders = purger.due(first.orders(node.lineage()));
       if (first.waits(orders).isEmpty()) {
         // An early answer's node may since have copied from a node that finished just in time.
         purger.coverRefills(
@@ -63,7 +63,8 @@ public final class PurgeEndpoint {
 
   /** The doubt is what {@link Purger#coverRefills} gave. */
   private void answer(Exchange exchange, int status, Survey survey, @Nullable String doubt) {
-    ErasureApi.Orders orders = survey.orders(node.lineage());
+    ErasureApi.Orders given = survey.orders(node.lineage());
+    ErasureApi.Orders orders = purger.due(given);
     if (!survey.hasSaved(ErasureApi.Orders.none(layout.streams()))) {
       exchange.fail(new Problem(503, "most replicas of a log partition do not answer"));
       return;
@@ -73,7 +74,7 @@ public final class PurgeEndpoint {
     JsonOut json = new JsonOut().beginObject().name("dc").string(node.dc().toString());
     json.name("state").string(orders.purge() == 0 ? "none" : state);
     json.name("number").number(orders.purge());
-    json.name("events").number(Arrays.stream(orders.wanted()).sum());
+    json.name("events").number(Arrays.stream(given.wanted()).sum());
     String obstacle = Purger.isAwaited(orders) ? purger.obstacle() : "";
     json.name("detail").string(doubt == null ? obstacle : doubt);
     json.name("waiting").beginArray();

@@ -1,6 +1,5 @@
 package feedshift.cli.cluster;
 
-import feedshift.core.config.Zones;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.DeployPlanner;
 import feedshift.cli.sizing.Heaps;
@@ -9,6 +8,7 @@ import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.core.config.Zones;
 import feedshift.host.os.NodeMemory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,7 +98,8 @@ public final class LocalPlan {
     String zone = like.get(Math.max(0, like.size() - Zones.LEAST)).zone();
     Node added =
         Node.unplaced(name, dc, List.of(role), like.getFirst().cores(), like.getFirst().heapMb())
-            .withCacheMb(like.getFirst().cacheMb()).inZone(zone);
+            .withCacheMb(like.getFirst().cacheMb())
+            .inZone(zone);
     return placed(NodeChanges.append(config, added), folder, config.nodes().getFirst().port());
   }
 

@@ -1,12 +1,12 @@
 package feedshift.cli.cluster;
 
-import feedshift.core.config.ClusterVersion;
-import feedshift.core.api.VersionApi;
-import feedshift.core.api.DcState;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.Machine;
+import feedshift.core.api.DcState;
+import feedshift.core.api.VersionApi;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Zones;
@@ -80,7 +80,8 @@ public final class ZoneChanges {
       return;
     }
     try (Probe probe = new Probe(before)) {
-      List<DcState> states = before.dcs().stream().map(probe::state).filter(Objects::nonNull).toList();
+      List<DcState> states =
+          before.dcs().stream().map(probe::state).filter(Objects::nonNull).toList();
       if (!states.isEmpty() && states.stream().noneMatch(ZoneChanges::knowsZones)) {
         throw Failure.failed(
             "zones need cluster version %s: upgrade all nodes. migrate status names those that are behind"

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
-import java.util.Set;
-import feedshift.gateway.routing.Hubs;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.Machine;
 import feedshift.cli.sizing.Plans;
@@ -19,6 +17,7 @@ import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
 import feedshift.core.placement.Balancer;
 import feedshift.core.placement.ZoneRisk;
+import feedshift.gateway.routing.Hubs;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -184,7 +184,8 @@ class ZonesTest {
 
   private static List<String> zoneByZone(int machines) {
     return IntStream.range(0, machines)
-        .mapToObj(i -> "n%d east %d zone=z%d".formatted(i, machines < 100 ? 4 : 1, 3 * i / machines))
+        .mapToObj(
+            i -> "n%d east %d zone=z%d".formatted(i, machines < 100 ? 4 : 1, 3 * i / machines))
         .toList();
   }
 

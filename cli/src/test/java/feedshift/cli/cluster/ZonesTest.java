@@ -17,6 +17,7 @@ import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
 import feedshift.core.placement.Balancer;
 import feedshift.core.placement.ZoneRisk;
+import feedshift.gateway.routing.Hubs;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -158,17 +160,33 @@ class ZonesTest {
   @ParameterizedTest
   @ValueSource(ints = {60, 150, 488})
   void aLargeClusterAlsoKeepsTheListCopiesOfItsContentApart(int machines) {
-    List<String> hosts =
-        IntStream.range(0, machines)
-            .mapToObj(
-                i -> "n%d east %d zone=z%d".formatted(i, machines < 100 ? 4 : 1, 3 * i / machines))
-            .toList();
-    Layout layout = new Layout(deploy(hosts));
+    Layout layout = new Layout(deploy(zoneByZone(machines)));
     assertSurvivesAnyZone(layout, Dc.EAST);
     for (int shard = layout.sharding().feedShards(); shard < layout.shards(); shard++) {
       int[] copies = layout.listNodes(Dc.EAST, shard);
       assertThat(zonesOf(layout, copies).stream().distinct()).hasSize(Math.min(copies.length, 3));
     }
+  }
+
+  @Test
+  void noZoneHasAllHubsOfAJobOrAllGatewaysForWrites() {
+    Layout large = new Layout(deploy(zoneByZone(488)));
+    Hubs hubs = new Hubs(large, large.nodes(Dc.EAST, Role.GATEWAY)[0]);
+    List<int[]> jobs = new ArrayList<>(List.of(hubs.forCuts(), hubs.forSamples()));
+    IntStream.range(0, hubs.groups()).mapToObj(hubs::forAppends).forEach(jobs::add);
+    assertThat(jobs).allMatch(job -> Set.copyOf(zonesOf(large, job)).size() > 1);
+
+    Layout small = new Layout(deploy(zoneByZone(42)));
+    int[] forWrites =
+        IntStream.of(small.nodes(Dc.EAST, Role.GATEWAY)).filter(small::isWriteGateway).toArray();
+    assertThat(Set.copyOf(zonesOf(small, forWrites))).hasSizeGreaterThan(1);
+  }
+
+  private static List<String> zoneByZone(int machines) {
+    return IntStream.range(0, machines)
+        .mapToObj(
+            i -> "n%d east %d zone=z%d".formatted(i, machines < 100 ? 4 : 1, 3 * i / machines))
+        .toList();
   }
 
   @Property(tries = 200, seed = "63")

@@ -1,3 +1,5 @@
+Outdated: what was left of this in the views has ended with [their secret key](../keyed-views.md).
+
 # Ids that were chosen to collide stopped a data center's reads
 
 ## Found by

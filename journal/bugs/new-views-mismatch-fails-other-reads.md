@@ -1,3 +1,5 @@
+Outdated: a tie in a view that serves now [bars only that view](../tied-views.md).
+
 # A mismatch in a view that did not serve yet failed all of its shard's reads
 
 ## Found by

@@ -1,3 +1,5 @@
+Outdated: views now have [a secret key](../keyed-views.md), so chosen ids share no row.
+
 # One user's likes shut the list of another post's likers
 
 ## Found by

@@ -1,3 +1,5 @@
+Outdated: a plain rollback [no longer lifts the bar](../trusting-the-list-copy.md), and what is left has [proofs and a daily verification](../limits-of-verification.md).
+
 # A wrong list copy served on, although row copies had shown it wrong or could have
 
 ## Found by

@@ -1,3 +1,5 @@
+Outdated: returning witnesses bar the list copy again, [unless the rollback had `--trust-list`](../trusting-the-list-copy.md). The script is now `plain_rollback_lets_an_outvoted_list_copy_serve`.
+
 # Wrong row copies that returned undid a rollback
 
 ## Found by

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.ShipApi;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -58,6 +59,30 @@ class ShippingTest {
             run.s.cluster.start(run.siblings);
           });
         });
+  }
+
+  @Test
+  void siblingsThatWereSavedEmptySaveTheirEventsBeforeTheyLend() {
+    SimWorld world = new SimWorld(1);
+    Cluster cluster = new Cluster(world, Shape.plain(64 << 20), new Diary(world));
+    Operator operator = new Operator(cluster);
+    operator.reach("start", "moved");
+    operator.reach("finish", "finished");
+    App app = new App(cluster);
+    app.save(EAST, app.photo(Scenario.AUTHOR, 1));
+    world.runFor(Duration.ofSeconds(1));
+    int diaryStart = cluster.diary.text().length();
+
+    int borrower = cluster.nodes(EAST, Role.ROW)[0];
+    cluster.kill(borrower);
+    world.disk(borrower).wipe();
+    cluster.start(borrower);
+    cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.diary.text().substring(diaryStart))
+        .containsPattern(COPIED)
+        .doesNotContain("gets no sibling's files");
   }
 
   @Test

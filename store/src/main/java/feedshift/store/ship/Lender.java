@@ -2,6 +2,7 @@ package feedshift.store.ship;
 
 import feedshift.core.api.DcState;
 import feedshift.core.api.ShipApi;
+import feedshift.core.config.Layout;
 import feedshift.engine.RowStore;
 import feedshift.engine.SavedFiles;
 import feedshift.runtime.Host;
@@ -9,9 +10,11 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.Copies;
+import feedshift.store.copies.Mark;
 import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +40,7 @@ final class Lender {
 
   private final Host host;
   private final Loop loop;
+  private final Layout layout;
   private final Copies copies;
   private final IntPredicate isBarred;
   private final ByteRate rate;
@@ -47,6 +51,7 @@ final class Lender {
   Lender(StoreNode node, Copies copies, IntPredicate isBarred, ByteRate rate) {
     host = node.host();
     loop = node.loop();
+    layout = node.layout();
     this.copies = copies;
     this.isBarred = isBarred;
     this.rate = rate;
@@ -95,7 +100,8 @@ final class Lender {
       throw new Refused(Refused.Reason.NOT_READY, "it has no verified copy");
     }
     RowStore store = (RowStore) copy.store;
-    if (store.savedPosition().length == 0) {
+    // Files that hold no event would leave the borrower as empty as it is.
+    if (Arrays.stream(Mark.decode(store.savedPosition(), layout).positions()).sum() == 0) {
       store.saveSoon();
       throw new Refused(Refused.Reason.NOT_READY, "its copy is not saved yet");
     }

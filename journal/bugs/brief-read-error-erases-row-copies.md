@@ -1,3 +1,5 @@
+Partly outdated: the probe [now syncs its file and evicts it](disk-probe-passes-on-the-page-cache.md).
+
 # A brief read error erased sound row copies
 
 ## Found by

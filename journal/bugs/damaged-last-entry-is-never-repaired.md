@@ -1,3 +1,5 @@
+Partly outdated: [a term's first record now names the term before it](../terms-in-records.md), which replaces the guess by size and closes the open case.
+
 # A damaged last entry was never repaired
 
 ## Found by

@@ -1,3 +1,5 @@
+Outdated: [no replica that is known to be short answers a reader](../short-replicas-answer-no-reader.md) now, which closes what remains here.
+
 # Old log disks answer readers while the newest come back
 
 This bug is fixed for replicas that took part in the stop and know that they are short. "What remains" lists the others.

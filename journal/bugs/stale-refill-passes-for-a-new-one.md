@@ -1,3 +1,5 @@
+Outdated: [a refill now begins at its source](../refill-begins-at-its-source.md), which replaces the hash and closes the open cases.
+
 # A refill that its source had not accepted passes for a new one for ever
 
 ## Found by

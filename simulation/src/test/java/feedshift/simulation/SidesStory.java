@@ -24,9 +24,6 @@ import java.util.random.RandomGenerator;
 final class SidesStory {
   private static final long WITNESS = Scenario.CROWD + 2000;
 
-  /** A refill's control records its start, its source, and then that the source has accepted it. */
-  private static final int ACCEPTED = 3;
-
   /** How a data center goes away. */
   private enum Departure {
     DIES,
@@ -246,13 +243,19 @@ final class SidesStory {
   /** Returns when its nodes had all taken the first order, by the clients' clock. */
   private long refill(Dc dc) {
     run.step("refill the " + dc);
+    if (random.nextInt(4) == 0) {
+      long _ = commands.recordRefill(dc);
+      run.step("the command ends before it restarts a node");
+      cluster.world.runFor(Duration.ofMillis(random.nextInt(4000)));
+      cluster.diary.count("refills that only their source recorded", 1);
+    }
     long lineage = commands.orderRefill(dc);
     long orderedAt = clients.micros();
     clients.noteRefill(dc);
     if (draws(Procedure.ABANDON, 2)) {
       run.step("the refill is cut off");
       if (random.nextBoolean()) {
-        commands.awaitState(dc, state -> state.version() >= ACCEPTED);
+        commands.awaitSource(dc, lineage);
       }
       absences.cutLink();
       keepDown(dc);

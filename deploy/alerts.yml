@@ -232,6 +232,12 @@ groups:
         annotations:
           summary: "{{ $value }} shards in {{ $labels.dc }} cannot be rolled back, since their list copies do not fit."
           runbook: docs/runbook.md#the-list-store-is-full
+      - alert: FeedshiftEventsHeldBack
+        expr: max by (dc) (feedshift_control_held_back_events) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.dc }} holds back {{ $value }} saved events of the abandoned data center."
+          runbook: docs/runbook.md#events-are-held-back
       - alert: FeedshiftCertificateEnding
         expr: min(feedshift_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

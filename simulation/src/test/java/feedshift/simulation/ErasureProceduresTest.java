@@ -116,8 +116,11 @@ class ErasureProceduresTest {
     run.delete(WEST);
     run.app().answer(EAST, Purges.START);
     run.abandonTheWest();
+    Purges.await(run.cluster(), run.app(), EAST);
 
-    run.purgeAndSearch(EAST);
+    run.showRest();
+    Purges.await(run.cluster(), run.app(), EAST);
+    run.assertNoText(EAST);
   }
 
   @Test

@@ -105,7 +105,7 @@ public final class PeerApi {
    * About how long a cut of the callee's takes to become readable at the caller's.
    *
    * @param isMoving whether the caller's stores work on, so that slower live batches would help it
-   * @param hasReaders whether anyone reads there. It is false from a release before 0.9.2
+   * @param hasReaders whether anyone reads there.
    */
   public record Trailing(long millis, boolean isMoving, boolean hasReaders) {}
 
@@ -132,7 +132,8 @@ public final class PeerApi {
    * Some committed cuts, oldest first.
    *
    * @param eras the callee's, unless the caller has them
-   * @param hasServed whether the callee has seen a leader serve since it started
+   * @param hasServed whether the callee has seen a leader serve since it started. Only release
+   *     0.9.3 reads it
    */
   public record HomeCuts(
       List<HomeCut> cuts, long lineage, @Nullable Eras eras, boolean hasServed) {}

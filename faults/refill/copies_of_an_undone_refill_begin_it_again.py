@@ -39,7 +39,10 @@ def body(bin, control):
 
         start_on("earlier")
         c.heal()
-        need(until(lambda: posts(c, "w1", 5)[0] == 200 or "before a refill" in brief(c.get("w1", "/v1/restaurants/7/counters")), 60), "the west neither serves nor stops")
+        need(
+            until(lambda: posts(c, "w1", 5)[0] == 200 or "before a refill" in brief(c.get("w1", "/v1/restaurants/7/counters")), 60),
+            "the west neither serves nor stops",
+        )
         cut()
         is_saved = until(lambda: c.call("w1", "POST", "/v1/events", [checkin(5, 2)])[0] == 200, 5)
         say("on its earlier disks, the west", "acknowledges" if is_saved else "refuses", "a write")

@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import feedshift.simhost.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,8 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /** A content shard gains a copy when a rebalance finds one more node for it. */
 class AddedCopyTest {
-  /** It is expected to fail, and is skipped while it does. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aFourthCopyThatLacksDiskLeavesItsNodeReady() {
     SimWorld world = new SimWorld(1);
     Shape shape = Shape.plain(256 << 10).with(new Shape.Scale(1, 0, 4, 0));
@@ -35,6 +37,6 @@ class AddedCopyTest {
     world.runFor(Duration.ofSeconds(30));
 
     assertThat(operator.shard(EAST, shape.shards()).toString()).contains(cluster.name(added));
-    assumeTrue(cluster.isReady(added), "expected to fail: the new copy counts as a seated one");
+    KnownIssue.unless(cluster.isReady(added), "the new copy counts as a seated one");
   }
 }

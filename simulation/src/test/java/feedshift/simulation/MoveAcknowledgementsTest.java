@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import feedshift.simhost.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -34,10 +36,11 @@ class MoveAcknowledgementsTest {
 
   /** An open bug: replication waits behind the replays that fill a log node's link. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aMoveSlowsAcknowledgementsByAQuarterAtMost() {
     Times times = move();
     double ratio = (double) p99(times.during()) / p99(times.before());
-    assumeTrue(ratio <= 1.25, "expected to fail: their p99 is " + ratio + " times as long");
+    KnownIssue.unless(ratio <= 1.25, "their p99 is " + ratio + " times as long");
   }
 
   private Times move() {

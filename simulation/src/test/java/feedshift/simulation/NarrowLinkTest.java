@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import feedshift.simhost.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -218,6 +220,7 @@ class NarrowLinkTest {
 
   /** An open bug: its two copies need under 6 s on the leader's link, and a client waits 8 s. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aWriteOfAMegabyteIsSavedInTimeOverTheLogNodesNarrowLinks() {
     start(1, 60);
     int[] logs = cluster.nodes(EAST, Role.LOG);
@@ -230,7 +233,7 @@ class NarrowLinkTest {
         reply -> statuses.add(reply.status()));
     world.runFor(Duration.ofSeconds(8));
 
-    assumeTrue(statuses.equals(List.of(200)), "expected to fail: the answers are " + statuses);
+    KnownIssue.unless(statuses.equals(List.of(200)), "the answers are " + statuses);
   }
 
   private void start(int partitions, int roundTripMs) {

@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import feedshift.simhost.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +67,7 @@ class RefillStepsTest {
 
   /** An open bug: the repeats lose their offsets, so the notes after them prove nothing. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void eventsThatBothSidesSavedKeepTheOrderButNotTheSteps() {
     part();
     List<String> twice = checkins(first, 0);
@@ -74,7 +77,7 @@ class RefillStepsTest {
     saveInTurns(BATCH);
 
     long events = refillAndCountFirstCut();
-    assumeTrue(events < MOST_IN_FIRST_CUT, "expected to fail: one cut has " + events + " events");
+    KnownIssue.unless(events < MOST_IN_FIRST_CUT, "one cut has " + events + " events");
   }
 
   private void part() {

@@ -1,5 +1,7 @@
 package feedshift.consensus.raft;
 
+import feedshift.simhost.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -36,11 +38,12 @@ class BlockedLeaderTest {
 
   /** An open bug: only the third member can send entries to both others. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aLeaderThatLosesThemOnOneLinkHandsOverToTheThirdMember() {
     world.setLoss((from, to, method) -> from + to == 1 && method.equals(RaftApi.ECHO.name()));
     run(30);
     group.assertAllAgree();
-    assumeTrue(group.leader().node == 2, "expected to fail: the leader stays");
+    KnownIssue.unless(group.leader().node == 2, "the leader stays");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package feedshift.log.identity;
 
+import feedshift.simhost.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.api.LogApi.Outcome.CONFLICT;
 import static feedshift.core.api.LogApi.Outcome.DUPLICATE;
 import static feedshift.core.api.LogApi.Outcome.SAVED;
@@ -135,6 +137,7 @@ class ArchivedLogTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void anArchiveThatIsKnownToHangHoldsNoFurtherRequest() {
     fill();
     cluster.archive.setDelay(Duration.ofHours(1));
@@ -143,7 +146,7 @@ class ArchivedLogTest {
     long start = world.nanoTime();
     assertThrows(Refused.class, () -> sendAlone(leader, sent.subList(2, 3)));
     Duration held = Duration.ofNanos(world.nanoTime() - start);
-    assumeTrue(held.toSeconds() < 1, () -> "expected to fail: it was held for " + held);
+    KnownIssue.unless(held.toSeconds() < 1, "it was held for " + held);
   }
 
   @Test

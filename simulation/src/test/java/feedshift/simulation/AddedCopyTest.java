@@ -1,16 +1,15 @@
 package feedshift.simulation;
 
-import feedshift.simhost.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A content shard gains a copy when a rebalance finds one more node for it. */
 class AddedCopyTest {

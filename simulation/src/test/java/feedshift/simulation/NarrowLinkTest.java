@@ -1,14 +1,12 @@
 package feedshift.simulation;
 
-import feedshift.simhost.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links of limited bandwidth make transfers slow, and must do no other harm. */
 @SuppressWarnings("NullAway.Init") // each test starts its own cluster

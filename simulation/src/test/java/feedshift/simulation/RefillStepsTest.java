@@ -1,22 +1,21 @@
 package feedshift.simulation;
 
-import feedshift.simhost.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.Cut;
 import feedshift.core.api.CutNotesApi;
 import feedshift.core.api.HotSetApi;
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The survivor takes a refill's returning events in small cuts, in the order of their home. */
 class RefillStepsTest {

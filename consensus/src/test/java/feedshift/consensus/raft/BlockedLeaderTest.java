@@ -1,15 +1,14 @@
 package feedshift.consensus.raft;
 
-import feedshift.simhost.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.consensus.TestGroup;
 import feedshift.consensus.replica.RaftApi;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockedLeaderTest {
   private final TestGroup group = TestGroup.formed(1);

@@ -1,7 +1,5 @@
 package feedshift.log.identity;
 
-import feedshift.simhost.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.api.LogApi.Outcome.CONFLICT;
 import static feedshift.core.api.LogApi.Outcome.DUPLICATE;
 import static feedshift.core.api.LogApi.Outcome.SAVED;
@@ -18,7 +16,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Outcome;
@@ -31,6 +28,7 @@ import feedshift.log.TestCluster;
 import feedshift.log.partition.DiskReserve;
 import feedshift.log.partition.Places;
 import feedshift.runtime.Refused;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimObjectStore.State;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
@@ -40,6 +38,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas that may keep 1 MiB each, and know their last 1,000 identities by identity alone. */
 class ArchivedLogTest {

@@ -3,10 +3,10 @@ package feedshift.simulation;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links of limited bandwidth make transfers slow, and must do no other harm. */
 @SuppressWarnings("NullAway.Init") // each test starts its own cluster
@@ -218,6 +219,7 @@ class NarrowLinkTest {
 
   /** An open bug: its two copies need under 6 s on the leader's link, and a client waits 8 s. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aWriteOfAMegabyteIsSavedInTimeOverTheLogNodesNarrowLinks() {
     start(1, 60);
     int[] logs = cluster.nodes(EAST, Role.LOG);
@@ -230,7 +232,7 @@ class NarrowLinkTest {
         reply -> statuses.add(reply.status()));
     world.runFor(Duration.ofSeconds(8));
 
-    assumeTrue(statuses.equals(List.of(200)), "expected to fail: the answers are " + statuses);
+    KnownIssue.unless(statuses.equals(List.of(200)), "the answers are " + statuses);
   }
 
   private void start(int partitions, int roundTripMs) {

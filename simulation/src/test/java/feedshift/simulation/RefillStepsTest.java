@@ -3,18 +3,19 @@ package feedshift.simulation;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.Cut;
 import feedshift.core.api.CutNotesApi;
 import feedshift.core.api.HotSetApi;
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The survivor takes a refill's returning events in small cuts, in the order of their home. */
 class RefillStepsTest {
@@ -65,6 +66,7 @@ class RefillStepsTest {
 
   /** An open bug: the repeats lose their offsets, so the notes after them prove nothing. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void eventsThatBothSidesSavedKeepTheOrderButNotTheSteps() {
     part();
     List<String> twice = checkins(first, 0);
@@ -74,7 +76,7 @@ class RefillStepsTest {
     saveInTurns(BATCH);
 
     long events = refillAndCountFirstCut();
-    assumeTrue(events < MOST_IN_FIRST_CUT, "expected to fail: one cut has " + events + " events");
+    KnownIssue.unless(events < MOST_IN_FIRST_CUT, "one cut has " + events + " events");
   }
 
   private void part() {

@@ -1,11 +1,10 @@
-"""User 51 saves two posts through a batcher, and a restore loses the second. Another process gets the 409, and the app calls noteLossHeard.
-A second restore loses the first post too, before the batcher has saved anything. 51 must be told again, and only once.
+"""User 51 saves two posts through a batcher, and a restore loses the second. Another client gets the 409.
+A second restore loses the first post too, before the batcher has saved anything, and only then does the app call noteLossHeard. 51 must be told again, and only once.
 
 Usage: SCRIPT bin/feedshift [control]. Needs node and npm. The control has no second restore, so 51 must not be told again.
 """
 
 import subprocess
-import time
 
 from apps_lib import running, typescript
 from clients_lib import CONTROL, main, urls, warm
@@ -16,9 +15,16 @@ import { Feedshift } from "feedshift-client";
 import { createInterface } from "node:readline";
 const [near, token] = process.argv.slice(1);
 const feedshift = new Feedshift({ gateways: near.split(","), token }), batcher = feedshift.batcher();
+const reader = new Feedshift({ gateways: near.split(","), token });
+let note;
+const verbs = {
+  post: (id) => batcher.add({ actor: 51, id, time: Date.now(), type: "checkin", restaurant: 7 }),
+  read: (token) => reader.session({ token, viewer: 51 }).homeFeed(51).page().then(() => 200, (e) => ((note = e.lossReport ?? token), e.status)),
+  note: () => feedshift.noteLossHeard(51, note),
+};
 for await (const line of createInterface({ input: process.stdin })) {
   const [verb, what] = line.split(" ");
-  console.log(verb === "note" ? feedshift.noteLossHeard(51, what) : await batcher.add({ actor: 51, id: what, time: Date.now(), type: "checkin", restaurant: 7 }));
+  console.log(await verbs[verb](what));
 }
 """
 
@@ -33,17 +39,16 @@ def body(c):
             return app.stdout.readline().strip()
 
         def read_and_note(token):
-            status = c.get("/v1/users/51/feed?viewer=51", headers={"Feedshift-Session": token})[0]
+            status = int(ask("read " + token))
             if status == 409:
-                ask("note " + token)
-                time.sleep(1)
+                ask("note")
             return status
 
         def first_loss():
             ask("post 1")
             token = with_all_disks(c, lambda: ask("post 2"), copy="later")
             warm(c)
-            if read_and_note(token) != 409:
+            if ask("read " + token) != "409":
                 raise RuntimeError("the first loss was not reported")
 
         if CONTROL:
@@ -51,6 +56,7 @@ def body(c):
         else:
             with_all_disks(c, first_loss)
             warm(c)
+        ask("note")
         got = [read_and_note(ask("post %d" % post)) for post in (3, 4)]
     return got == [200 if CONTROL else 409, 200], "51's reads after two more posts gave %s" % got
 

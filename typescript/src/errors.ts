@@ -18,8 +18,15 @@ export class RefusedError extends FeedshiftError {
     readonly field = "",
     /** Where the events with this fault stand among those that were passed, counted from 0. */
     readonly positions: readonly number[] = [],
+    /** For a read's 409, the opaque text that `noteLossHeard` takes. Otherwise it is empty. */
+    readonly lossReport = "",
   ) {
     super(detail);
+  }
+
+  /** The report says which token was refused, and after which restore. */
+  ofLoss(token: string, history: string): RefusedError {
+    return new RefusedError(this.status, this.message, this.field, [], `${token} ${history}`);
   }
 
   /** The same refusal for other positions, since a gateway counts within its own request. */

@@ -1,6 +1,5 @@
 import { Batcher } from "./batcher.js";
 import { digits } from "./encoding.js";
-import { HistoryProbe } from "./history-probe.js";
 import { RefusedTokens } from "./refused-tokens.js";
 import { held, Session, type SessionOptions } from "./session.js";
 import { type Options, Transport } from "./transport.js";
@@ -16,12 +15,10 @@ export type { Batcher, Options, Session, SessionOptions };
 /** A client of one cluster. Keep one for the whole app, since it learns which gateways are quick. */
 export class Feedshift {
   private readonly transport: Transport;
-  private readonly probe: HistoryProbe;
   private readonly refused = new RefusedTokens();
 
   constructor(options: Options) {
     this.transport = new Transport(options);
-    this.probe = new HistoryProbe(this.transport);
   }
 
   /** A session, such as one user's visit. */
@@ -34,10 +31,11 @@ export class Feedshift {
   }
 
   /**
-   * Tells this client's batchers that it was this user whose read with this token got status 409,
-   * so that their later tokens no longer report that loss.
+   * Tells this client's batchers that it was this user whose read got status 409, so that their later
+   * tokens no longer report that loss. It takes the `lossReport` of that read's error, from any process.
    */
-  noteLossHeard(user: Id, refusedToken: string): void {
-    this.refused.name(held(refusedToken ?? ""), digits(user), (token) => this.probe.ask(token));
+  noteLossHeard(user: Id, lossReport: string): void {
+    const [token = "", history] = (lossReport ?? "").split(" ");
+    this.refused.name(held(token), digits(user), history);
   }
 }

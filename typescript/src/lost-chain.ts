@@ -50,11 +50,13 @@ export class LostChain {
   /** Ends the actor's debt if a read has told them of this loss, and says whether it did. */
   settle(actor: string, refused: RefusedTokens, lossesNow: number): boolean {
     const given = (this.actors.get(actor) ?? this.strangers.get(actor))?.given;
+    // A token from after the loss was found cannot have been refused before.
+    const notBefore = given && this.number <= given.losses ? undefined : this.found;
     // An unknown reader is taken for this actor only if nobody else got the token.
     const wasRefused =
       given &&
-      (refused.covers(this.found, given.token, actor) ||
-        (!given.isShared && refused.covers(this.found, given.token)));
+      (refused.covers(notBefore, given.token, actor) ||
+        (!given.isShared && refused.covers(notBefore, given.token)));
     if (!wasRefused || !this.isToldBy(given, lossesNow)) {
       return false;
     }

@@ -2,19 +2,23 @@ import type { HeldToken } from "./held-token.js";
 import { Origins } from "./origins.js";
 import { Recent } from "./recent.js";
 
-export const HISTORY_HEADER = "Feedshift-History";
+const HISTORY_HEADER = "Feedshift-History";
 const MOST = 20_000;
 
-/** What a gateway calls the cluster's history, which each restore changes. */
-export interface History {
-  /** It may be empty, or yet to come. */
-  name?: string;
-}
+/** The number of an answer to another process, which may have come at any time. */
+const ELSEWHERE = 0;
 
 /** When a gateway told of a loss. */
 export interface Moment {
+  /** Its place among this client's answers. */
   number: number;
-  history: History;
+  /** It is missing if the app has not passed it on. */
+  history: string | undefined;
+}
+
+/** What a gateway calls the cluster's history, which each restore changes. A proxy may drop it. */
+export function historyIn(headers: Headers): string {
+  return headers.get(HISTORY_HEADER) ?? "";
 }
 
 /** When a token was last refused, and its refused reads whose reader the app has not named. */
@@ -34,7 +38,7 @@ export class RefusedTokens {
   private moments = 0;
 
   now(headers: Headers): Moment {
-    return { number: ++this.moments, history: { name: headers.get(HISTORY_HEADER) ?? "" } };
+    return { number: ++this.moments, history: historyIn(headers) };
   }
 
   add(token: HeldToken, viewer: string, headers: Headers): void {
@@ -57,32 +61,35 @@ export class RefusedTokens {
     }
   }
 
-  /** The app's word replaces what was presumed. `probe` is for a read in another process. */
-  name(token: HeldToken, reader: string, probe: (token: string) => History): void {
+  /** The app's word replaces what was presumed. The history is that of the reader's own 409. */
+  name(token: HeldToken, reader: string, history: string | undefined): void {
     const known = this.refusals.get(`${token}`);
-    if (known) {
-      for (const read of known.presumed) {
-        this.heard.delete(read);
-      }
-      known.presumed.clear();
+    for (const read of known?.presumed ?? []) {
+      this.heard.delete(read);
+    }
+    known?.presumed.clear();
+    if (known && (history === undefined || history === known.moment.history)) {
       this.book(token, reader, known.moment);
     } else if (this.origins.isNeeded) {
-      this.book(token, reader, { number: ++this.moments, history: probe(token.text) });
+      this.book(token, reader, { number: ELSEWHERE, history });
     }
   }
 
   /**
    * Whether a read has told of all that was lost by that moment. One from before a further restore
-   * has not. Without a viewer, it asks for a read whose reader is unknown.
+   * has not. Without a moment, any refusal counts. Without a viewer, it asks for a read whose reader
+   * is unknown.
    */
-  covers(found: Moment, token: string, viewer = ""): boolean {
+  covers(found: Moment | undefined, token: string, viewer = ""): boolean {
     const refused = this.heard.get(`${viewer} ${token}`);
+    if (!refused || !found) {
+      return refused !== undefined;
+    }
+    const lacksHeader = refused.history === "" || found.history === "";
     return (
-      refused !== undefined &&
-      (refused.number > found.number ||
-        !refused.history.name ||
-        !found.history.name ||
-        refused.history.name === found.history.name)
+      refused.number > found.number ||
+      refused.history === found.history ||
+      (lacksHeader && refused.number !== ELSEWHERE)
     );
   }
 

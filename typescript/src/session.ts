@@ -4,7 +4,7 @@ import { conflict } from "./errors.js";
 import { Feed } from "./feed.js";
 import { HeldToken } from "./held-token.js";
 import type { PageOptions, Query } from "./paging.js";
-import type { RefusedTokens } from "./refused-tokens.js";
+import { historyIn, type RefusedTokens } from "./refused-tokens.js";
 import type { Transport } from "./transport.js";
 import type { Counters, Entry, Event, Id, PostId, Rating, Receipt, Totals } from "./types.js";
 import { Users } from "./users.js";
@@ -183,15 +183,17 @@ export class Session {
       const origin = this.refused.origins.of(sent);
       const answer = await this.transport.read(url, sent.text);
       this.keepToken(answer);
+      this.behind = answer.seconds("Feedshift-Behind");
       if (answer.status !== 409) {
         this.refused.origins.note(this.state, origin);
-      } else if (this.viewer !== undefined) {
+        return answer;
+      }
+      if (this.viewer !== undefined) {
         this.refused.add(sent, this.viewer, answer.headers);
       } else {
         this.refused.presume(sent, owner, answer.headers);
       }
-      this.behind = answer.seconds("Feedshift-Behind");
-      return answer;
+      throw answer.refusal().ofLoss(`${sent}`, historyIn(answer.headers));
     });
   }
 

@@ -255,6 +255,8 @@ export class Transport {
       headers: {
         ...Object.fromEntries(headers.filter(([, value]) => value !== "")),
         Authorization: `Bearer ${this.#token}`,
+        // The app's clock stamps its posts, so it keeps refreshes whole if all the cluster's are fast.
+        ...(!body && { "Feedshift-Time": `${Date.now()}` }),
       },
       body,
       redirect: "manual",

@@ -7,6 +7,13 @@ import { follow, scripted } from "./scripted.js";
 
 const text = (token) => HeldToken.parse(token).text;
 
+/** What another process makes of a 409 for that token. */
+const reportOf = (token, headers = {}) =>
+  scripted(() => ({ status: 409, headers }))
+    .client.session({ token })
+    .rating(7)
+    .catch((refusal) => refusal.lossReport);
+
 test("an invalid or conflicting event fails only its own promise", async () => {
   const replies = [
     { status: 400, json: { detail: "event 1: bad", position: 1, also: [3] } },
@@ -39,7 +46,7 @@ test("a loss is in an actor's tokens until their own read has reported it", asyn
   const batcher = client.batcher();
   const saveAll = (actors) => Promise.all(actors.map((actor) => batcher.add(follow(actor))));
   const [token] = await saveAll([1, 2, 3]);
-  client.noteLossHeard(2n, token);
+  client.noteLossHeard(2n, await reportOf(token));
   await assert.rejects(client.session({ token }).homeFeed(1).page(), { status: 409 });
   assert.deepEqual((await saveAll([1, 2, 3, 4])).map(text), [
     "after-3",
@@ -133,7 +140,7 @@ test("a refusal of a renewed token counts, but only for its known reader", async
   }
   lose();
   await refuses(client.session({ token: tokens[2] }).homeFeed(2).page());
-  client.noteLossHeard(1, tokens[1]);
+  client.noteLossHeard(1, await reportOf(tokens[1]));
   await refuses(client.session({ token: "another", viewer: 3 }).rating(7));
   await refuses(client.session({ token: tokens[4] }).rating(7));
   await refuses(client.session({ token: tokens[1] }).homeFeed(5).page());
@@ -158,31 +165,58 @@ test("a mark names any actor, and a damaged one is left to the gateway", () => {
   }
 });
 
-/** Another process has got user 1's 409 in the history "first". */
-async function isOwedAfterANote(historyAtNote, historyAtWrite) {
-  const headers = { "Feedshift-Chains": "lost", "Feedshift-History": historyAtWrite };
-  const { client, cluster } = scripted(() => ({ headers }), { retryForMs: 0 });
+/** A batcher's process and a reader's. Every write finds its chain as `cluster.chains` says. */
+function twoProcesses() {
+  const cluster = { history: "first", chains: "lost" };
+  const script = ({ events }) => ({
+    status: events.length > 0 ? 200 : 409,
+    headers: { "Feedshift-Chains": cluster.chains, "Feedshift-History": cluster.history },
+  });
+  const { client } = scripted(script);
   const batcher = client.batcher();
-  const token = await batcher.add(follow(1));
-  cluster.history = historyAtNote;
-  client.noteLossHeard(1, token);
-  while (client.probe.latest.name === undefined) {
-    await new Promise(setImmediate);
-  }
-  return text(await batcher.add(follow(1))).includes(".");
+  const save = () => batcher.add(follow(1));
+  const report = (token) => reportOf(token, { "Feedshift-History": cluster.history });
+  return { cluster, client, save, report };
 }
 
 test("a note from another process counts for no later restore", async () => {
-  assert.equal(await isOwedAfterANote("first", "first"), false);
-  assert.equal(await isOwedAfterANote("first", "second"), true);
-  assert.equal(await isOwedAfterANote(null, "second"), true);
+  for (const [atRead, atNote, atWrite, isOwed] of [
+    ["first", "first", "first", false],
+    ["first", "first", "second", true],
+    ["first", "second", "second", true],
+    ["second", "second", "second", false],
+    ["", "second", "second", true],
+  ]) {
+    const { cluster, client, save, report } = twoProcesses();
+    const token = await save();
+    cluster.history = atRead;
+    const lossReport = await report(token);
+    cluster.history = atNote;
+    client.noteLossHeard(1, lossReport);
+    cluster.history = atWrite;
+    assert.equal(text(await save()).includes("."), isOwed, `${[atRead, atNote, atWrite]}`);
+  }
 });
 
-// The client sees the same as if the 409 had come after the second restore.
-test("a note that comes after a second restore hides no deeper loss", async (context) => {
-  if (!(await isOwedAfterANote("second", "second"))) {
-    context.skip("expected to fail: the user is not told again");
-  }
+test("a late note is not taken for a friend's later refusal of the same token", async () => {
+  const { cluster, client, save, report } = twoProcesses();
+  const token = await save();
+  const lossReport = await report(token);
+  cluster.history = "second";
+  await refuses(client.session({ token, viewer: 2 }).rating(7));
+  client.noteLossHeard(1, lossReport);
+  assert.match(text(await save()), /\./);
+});
+
+test("a note of another history costs one more 409, and no further one", async () => {
+  const { cluster, client, save, report } = twoProcesses();
+  client.noteLossHeard(1, await report(await save()));
+  cluster.history = "second";
+  const token = await save();
+  assert.match(text(token), /\./);
+  Object.assign(cluster, { history: "after a restart", chains: "continued" });
+  client.noteLossHeard(1, await report(token));
+  assert.doesNotMatch(text(await save()), /\./);
 });
 
 /** Two data centers that can lose their latest writes. A token is the number of a write. */

@@ -5,21 +5,13 @@ export const follow = (actor, id = 1) => ({ actor, id, time: 0, type: "follow", 
 /**
  * A client whose gateways answer as `script` says for each request. Whatever the script leaves out
  * is a success, and the nth answer's session is `after-n`. `readyz` answers that path, which is no
- * part of the script. Nor is a probe, which is told `cluster.history`, or fails if that is null.
+ * part of the script.
  */
 export function scripted(script = () => {}, options = {}, readyz = () => 503) {
   const seen = [];
-  const cluster = { history: "" };
   async function fetch(url, { headers, body, signal }) {
     if (url.endsWith("/readyz")) {
       return new Response("", { status: await readyz(new URL(url).host) });
-    }
-    if (url.endsWith("/v1/restaurants/0/rating")) {
-      if (cluster.history === null) {
-        throw new TypeError("fetch failed");
-      }
-      const history = { "Feedshift-Session": "probed", "Feedshift-History": cluster.history };
-      return new Response("{}", { status: 409, headers: history });
     }
     const text = new TextDecoder().decode(body);
     const events = text.split("\n").filter(Boolean).map(JSON.parse);
@@ -39,5 +31,5 @@ export function scripted(script = () => {}, options = {}, readyz = () => 503) {
     });
   }
   const client = new Feedshift({ gateways: ["http://a"], token: "secret", fetch, ...options });
-  return { client, seen, cluster, hosts: () => seen.map(({ url }) => url.host).join("") };
+  return { client, seen, hosts: () => seen.map(({ url }) => url.host).join("") };
 }

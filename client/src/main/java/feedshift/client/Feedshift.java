@@ -12,11 +12,9 @@ public final class Feedshift {
   private static final Pattern SENDABLE = Pattern.compile("[!-~]{0,16000}");
 
   private final Transport transport;
-  final HistoryProbe probe;
 
   private Feedshift(Transport transport) {
     this.transport = transport;
-    probe = new HistoryProbe(transport);
   }
 
   /** Begins a client for the gateways of the nearest data center, with the cluster's app token. */
@@ -45,12 +43,15 @@ public final class Feedshift {
   }
 
   /**
-   * Tells this client's batchers that it was this user whose read with this token got status 409,
-   * so that their later tokens no longer report that loss. A read through this client does that by
-   * itself if it has a viewer, or is of the user's own home feed.
+   * Tells this client's batchers that it was this user whose read got status 409, so that their
+   * later tokens no longer report that loss. A read through this client does that by itself if it
+   * has a viewer, or is of the user's own home feed.
+   *
+   * @param lossReport that read's {@link RefusedException#lossReport}, from any process
    */
-  public void noteLossHeard(long user, String refusedToken) {
-    transport.refused().name(held(refusedToken), user, probe::ask);
+  public void noteLossHeard(long user, String lossReport) {
+    String[] parts = lossReport.split(" ", 2);
+    transport.refused().name(held(parts[0]), user, parts.length > 1 ? parts[1] : null);
   }
 
   /** The settings of a client. */

@@ -10,9 +10,10 @@ package feedshift.client;
  */
 record Given(String token, boolean isShared, boolean isJoined, boolean hadLoss, int losses) {
   /** An unknown reader is taken for this actor only if nobody else got the token. */
-  boolean wasRefusedTo(long actor, RefusedTokens refused, RefusedTokens.Moment found) {
-    return refused.covers(token, actor, found)
-        || (!isShared && refused.covers(token, RefusedTokens.ANYONE, found));
+  boolean wasRefusedTo(long actor, RefusedTokens refused, int loss, RefusedTokens.Moment found) {
+    RefusedTokens.Moment notBefore = loss <= losses ? null : found;
+    return refused.covers(token, actor, notBefore)
+        || (!isShared && refused.covers(token, RefusedTokens.ANYONE, notBefore));
   }
 
   /**

@@ -60,7 +60,7 @@ final class LostChain {
     boolean hasHeard =
         given != null
             && given.tellsOf(loss, lossesNow)
-            && given.wasRefusedTo(actor, refused, found);
+            && given.wasRefusedTo(actor, refused, loss, found);
     if (hasHeard) {
       note(actor, HEARD);
     }

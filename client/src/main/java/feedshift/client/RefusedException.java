@@ -12,8 +12,16 @@ public final class RefusedException extends FeedshiftException {
   /** How far after the event at fault each further one with the same fault is. */
   private final int[] distances;
 
+  private final String lossReport;
+
   RefusedException(int status, String detail, int position, String field, int[] distances) {
+    this(status, detail, position, field, distances, "");
+  }
+
+  private RefusedException(
+      int status, String detail, int position, String field, int[] distances, String lossReport) {
     super(detail, null);
+    this.lossReport = lossReport;
     this.status = status;
     this.position = position;
     this.field = field;
@@ -33,6 +41,19 @@ public final class RefusedException extends FeedshiftException {
   /** The field or parameter at fault, or empty. */
   public String field() {
     return field;
+  }
+
+  /**
+   * For a read's 409, the opaque text that {@link Feedshift#noteLossHeard} takes. It says which
+   * token was refused, and after which restore. It is empty for any other refusal.
+   */
+  public String lossReport() {
+    return lossReport;
+  }
+
+  RefusedException ofLoss(HeldToken refused, String history) {
+    String detail = String.valueOf(getMessage());
+    return new RefusedException(status, detail, position, field, distances, refused + " " + history);
   }
 
   /** Every event that is known to have this fault. A gateway before 0.6.1 names only the first. */

@@ -4,9 +4,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest tokens with which a read was told of a loss. Each refusal counts for one reader, whom
@@ -28,15 +28,20 @@ final class RefusedTokens {
   /**
    * When a gateway told of a loss.
    *
-   * @param history what it called the cluster's history, which each restore changes. It may be
-   *     empty, or yet to come
+   * @param number its place among this client's answers, or {@link #ELSEWHERE}
+   * @param history what it called the cluster's history, which each restore changes. It is empty
+   *     if a proxy drops the header, and null if the app has not passed it on
    */
-  record Moment(long number, CompletableFuture<String> history) {
+  record Moment(long number, @Nullable String history) {
+    /** The number of an answer to another process, which may have come at any time. */
+    static final long ELSEWHERE = 0;
+
     /** A read that was refused before a further restore has not told of what that one lost. */
     boolean covers(Moment found) {
-      String then = history.getNow("");
-      String now = found.history.getNow("");
-      return number > found.number || then.isEmpty() || now.isEmpty() || then.equals(now);
+      boolean lacksHeader = "".equals(history) || "".equals(found.history);
+      return number > found.number
+          || Objects.equals(history, found.history)
+          || (lacksHeader && number != ELSEWHERE);
     }
   }
 
@@ -47,7 +52,7 @@ final class RefusedTokens {
   private long moments;
 
   synchronized Moment now(Answer answer) {
-    return new Moment(++moments, CompletableFuture.completedFuture(historyIn(answer)));
+    return new Moment(++moments, historyIn(answer));
   }
 
   static String historyIn(Answer answer) {
@@ -73,17 +78,18 @@ final class RefusedTokens {
   /**
    * The app's word replaces what was presumed.
    *
-   * @param probe gives the history for a read that was in another process
+   * @param history that of the reader's own 409, or null if the app has named only the token
    */
-  synchronized void name(
-      HeldToken token, long reader, Function<String, CompletableFuture<String>> probe) {
+  synchronized void name(HeldToken token, long reader, @Nullable String history) {
     Refusal known = refusals.get(token);
     if (known != null) {
       known.presumed().forEach(heard::remove);
       known.presumed().clear();
+    }
+    if (known != null && (history == null || history.equals(known.moment().history()))) {
       book(token, reader, known.moment());
     } else if (origins.isNeeded()) {
-      book(token, reader, new Moment(++moments, probe.apply(token.text())));
+      book(token, reader, new Moment(Moment.ELSEWHERE, history));
     }
   }
 
@@ -102,9 +108,13 @@ final class RefusedTokens {
     return reads;
   }
 
-  /** Whether such a read has told of all that was lost by that moment. */
-  synchronized boolean covers(String token, long viewer, Moment found) {
+  /**
+   * Whether such a read has told of all that was lost by that moment.
+   *
+   * @param found null if the token is itself from after that moment, so that any refusal is later
+   */
+  synchronized boolean covers(String token, long viewer, @Nullable Moment found) {
     Moment refused = heard.get(new Read(token, viewer));
-    return refused != null && refused.covers(found);
+    return refused != null && (found == null || refused.covers(found));
   }
 }

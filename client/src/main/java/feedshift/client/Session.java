@@ -186,15 +186,17 @@ public final class Session {
       String origin = refused.origins.of(sent);
       Answer answer = transport.read(path + "?" + query + viewerParameter, sent.text());
       keepToken(answer);
+      behind = answer.behind();
       if (answer.status() != 409) {
         refused.origins.note(token, origin);
-      } else if (hasViewer) {
+        return answer;
+      }
+      if (hasViewer) {
         refused.add(sent, viewer, answer);
       } else {
         refused.presume(sent, owner, answer);
       }
-      behind = answer.behind();
-      return answer;
+      throw answer.refusal().ofLoss(sent, RefusedTokens.historyIn(answer));
     });
   }
 

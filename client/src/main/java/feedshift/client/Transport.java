@@ -220,6 +220,8 @@ final class Transport {
 
   /** The gateway is judged by the read even if its caller has left with another's answer. */
   private Attempt beginRead(URI gateway, HttpRequest.Builder request, String path) {
+    // The app's clock stamps its posts, so it keeps refreshes whole if all the cluster's are fast.
+    request.setHeader("Feedshift-Time", Long.toString(System.currentTimeMillis()));
     Attempt attempt = begin(gateway, request, path);
     IntConsumer ended = gateways.readBegan(gateway);
     return new Attempt(

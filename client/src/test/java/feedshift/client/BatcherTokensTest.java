@@ -3,7 +3,7 @@ package feedshift.client;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.time.Instant;
 import java.util.Arrays;
@@ -16,6 +16,8 @@ import java.util.function.LongFunction;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A batcher's token includes its actor's earlier writes, and depends on no other side else. */
 @Timeout(60)
@@ -366,34 +368,69 @@ class BatcherTokensTest {
     }
   }
 
-  @Test
-  void aNoteFromAnotherProcessCountsForNoLaterRestore() throws Exception {
-    assertThat(isOwedAfterANote("first", "first")).isFalse();
-    assertThat(isOwedAfterANote("first", "second")).isTrue();
-  }
-
-  /** The client sees the same as if the 409 had come after the second restore. */
-  @Test
-  void aNoteThatComesAfterASecondRestoreHidesNoDeeperLoss() throws Exception {
-    assumeTrue(
-        isOwedAfterANote("second", "second"), "expected to fail: the user is not told again");
-  }
-
-  /** Another process has got user 1's 409 in the history "first". */
-  private static boolean isOwedAfterANote(String historyAtNote, String historyAtWrite)
+  @ParameterizedTest
+  @CsvSource({
+    "first, first, first, false",
+    "first, first, second, true",
+    "first, second, second, true",
+    "second, second, second, false",
+    "'', second, second, true"
+  })
+  void aNoteFromAnotherProcessCountsForNoLaterRestore(
+      String historyAtRead, String historyAtNote, String historyAtWrite, boolean isOwed)
       throws Exception {
-    try (var gateway = new ScriptedGateway()) {
+    try (var gateway = new ScriptedGateway(200, 409)) {
       Feedshift client = client(gateway);
       try (Batcher batcher = client.batcher()) {
         String token = save(batcher, 1);
+        gateway.history = historyAtRead;
+        String report = lossReport(client(gateway), token);
         gateway.history = historyAtNote;
-        client.noteLossHeard(1, token);
-        client.probe.ask(text(token)).get();
+        client.noteLossHeard(1, report);
         gateway.history = historyAtWrite;
         gateway.chainFates = "lost";
-        return textAfterSave(batcher, 1).contains(".");
+        assertThat(textAfterSave(batcher, 1).contains(".")).isEqualTo(isOwed);
       }
     }
+  }
+
+  @Test
+  void aLateNoteIsNotTakenForAFriendsLaterRefusalOfTheSameToken() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 409, 409)) {
+      Feedshift client = client(gateway);
+      try (Batcher batcher = client.batcher()) {
+        String token = save(batcher, 1);
+        String report = lossReport(client(gateway), token);
+        gateway.history = "second";
+        assertRefused(() -> client.resume(token).viewer(2).rating(7));
+        client.noteLossHeard(1, report);
+        gateway.chainFates = "lost";
+        assertThat(textAfterSave(batcher, 1)).endsWith(text(token));
+      }
+    }
+  }
+
+  @Test
+  void aNoteOfAnotherHistoryCostsOneMore409AndNoFurtherOne() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 409, 200, 409)) {
+      Feedshift client = client(gateway);
+      try (Batcher batcher = client.batcher()) {
+        client.noteLossHeard(1, lossReport(client(gateway), save(batcher, 1)));
+        gateway.history = "second";
+        gateway.chainFates = "lost";
+        String token = save(batcher, 1);
+        assertThat(text(token)).contains(".");
+        gateway.history = "after a restart";
+        gateway.chainFates = "continued";
+        client.noteLossHeard(1, lossReport(client(gateway), token));
+        assertThat(textAfterSave(batcher, 1)).doesNotContain(".");
+      }
+    }
+  }
+
+  private static String lossReport(Feedshift reader, String token) {
+    return catchThrowableOfType(RefusedException.class, () -> reader.resume(token).rating(7))
+        .lossReport();
   }
 
   @Test

@@ -35,7 +35,7 @@ final class ScriptedGateway implements AutoCloseable {
 
   volatile boolean isProxy;
 
-  /** The cluster's history. A probe for it is no part of the script. */
+  /** The cluster's history. */
   volatile String history = "first";
 
   /** The status of {@code /readyz}, which is no part of the script. */
@@ -68,14 +68,6 @@ final class ScriptedGateway implements AutoCloseable {
             exchange.sendResponseHeaders(readiness, -1);
             exchange.close();
           }
-        });
-    server.createContext(
-        HistoryProbe.PATH,
-        exchange -> {
-          exchange.getResponseHeaders().add("Feedshift-Session", "probed");
-          exchange.getResponseHeaders().add("Feedshift-History", history);
-          exchange.sendResponseHeaders(409, -1);
-          exchange.close();
         });
     server.start();
   }

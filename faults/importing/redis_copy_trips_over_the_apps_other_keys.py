@@ -1,7 +1,7 @@
 """`move.py copy` makes events of the three shapes of key that it names, and leaves an app's other keys alone.
 
 Usage: SCRIPT bin/feedshift [control]. Needs redis-server, and /usr/bin/python3 with redis.
-The database also has a set `following:1:requests`, and then a cache's key that is not UTF-8. In the control they are `requests:1` and `cache:abc`.
+The database also has a set `following:1:requests`, and then a cache's key that is not UTF-8. In the control there is no such set, and the key is `cache:abc`.
 A copy that refuses the set by its name passes.
 """
 
@@ -29,7 +29,7 @@ def body(bin, control):
                 return subprocess.run(line, shell=True, cwd=top, env=dict(os.environ, REDIS_URL="redis://127.0.0.1:%d" % PORT), capture_output=True, text=True)
 
             wrong = []
-            redis("SADD following:1 2\nSADD %s 3\n" % ("requests:1" if control else "following:1:requests"))
+            redis("SADD following:1 2\n" + ("" if control else "SADD following:1:requests 3\n"))
             run(move + " begin").check_returncode()
             first = run(step4)
             time.sleep(1)

@@ -231,6 +231,21 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftMoveHeldBack", severity="ticket", dc="east"}'}
 
+  - name: one clock is slow, and one is fast
+    interval: 30s
+    input_series:
+      - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'up{job="feedshift", dc="west", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'feedshift_node_clock_seconds{node="right"}', values: 2+30x40}
+      - {series: 'feedshift_node_clock_seconds{node="slow"}', values: -60+30x40}
+      - {series: 'feedshift_node_clock_seconds{node="fast"}', values: 20+30x40}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftClockWrong", node="slow", severity="ticket"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftClockWrong", node="fast", severity="ticket"}'}
+
   - name: a certificate ends tomorrow
     interval: 30s
     input_series:

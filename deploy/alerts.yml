@@ -238,6 +238,13 @@ groups:
         annotations:
           summary: "{{ $labels.dc }} holds back {{ $value }} saved events of the abandoned data center."
           runbook: docs/runbook.md#events-are-held-back
+      - alert: FeedshiftClockWrong
+        expr: abs(feedshift_node_clock_seconds - timestamp(feedshift_node_clock_seconds)) > 15
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.node }} is {{ $value }} seconds away from that of Prometheus."
+          runbook: docs/runbook.md#a-clock-is-wrong
       - alert: FeedshiftCertificateEnding
         expr: min(feedshift_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

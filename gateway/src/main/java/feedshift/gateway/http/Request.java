@@ -37,6 +37,16 @@ public record Request(
     return headers.apply(name);
   }
 
+  /** The Unix time by the app's own clock, or {@link Long#MAX_VALUE} if it does not say. */
+  public long appMillis() {
+    String told = header("feedshift-time");
+    long millis = told == null ? Long.MAX_VALUE : Decimals.parse(told);
+    if (millis == Decimals.INVALID) {
+      throw Problem.invalid("Feedshift-Time", "must be an integer of Unix milliseconds");
+    }
+    return millis;
+  }
+
   public Request withBody(byte[] body, long heldNanos) {
     return new Request(method, uri, headers, body, client, isAbandoned, heldNanos);
   }

@@ -1,6 +1,6 @@
 """A full export and the next piece, both gzipped, are joined, and the second is only cut short. They go to `import --partial` through a pipe.
 
-Right: "A gzip file that is only cut short gives all its whole lines."
+Right: the whole member is saved, the cut one is named and not saved, and `gunzip -c` with `--partial` then gives all its whole lines.
 Usage: SCRIPT bin/feedshift [control]. The control names the same bytes as a file.
 """
 
@@ -31,8 +31,11 @@ def body(bin, control):
         with Dev(bin, top, "--dir", top + "/new"):
             r = run("/new", "import", "--partial", joined if control else "-", input=joined.read_bytes())
             say("the import gave", r.returncode, r.stdout.decode().strip(), r.stderr.decode()[:200])
+            first = len(run("/new", "export", check=True).stdout.splitlines())
+            run("/new", "import", "--partial", "-", input=subprocess.run(["gunzip", "-c", joined], capture_output=True).stdout)
             saved = len(run("/new", "export", check=True).stdout.splitlines())
-        return saved >= whole, "%d of the %d whole lines are saved" % (saved, whole)
+        is_named = r.returncode == 1 and b"gunzip -c" in r.stderr
+        return is_named and first == 2000 and saved >= whole, "%d lines are saved at first, and then %d of the %d whole ones" % (first, saved, whole)
 
 
 main(body)

@@ -1,8 +1,7 @@
 """An export's gzip file is only cut short, at a place where the last eight compressed bytes happen to be printable. About one cut in 2,000 is such.
 
-Right: "A gzip file that is only cut short gives all its whole lines."
+Right: wherever the cut is, the import saves nothing and names the way out, and `gunzip -c` with `--partial` then gives all its whole lines.
 Usage: SCRIPT bin/feedshift [control]. The control cuts at the next unprintable byte.
-The script passes over the far rarer cuts that end in words or in a long text, which docs/importing.md says are refused.
 """
 
 import random
@@ -34,8 +33,11 @@ def body(bin, control):
         whole = zlib.decompressobj(31).decompress(data[:cut]).count(b"\n")
         r = run("import", "--partial", file)
         say("the import gave", r.returncode, r.stdout.strip(), r.stderr[:150])
-        taken = sum(int(count.replace(",", "")) for count in re.findall(r"\d[\d,]*", r.stdout))
-        return taken >= whole, "%d of the %d whole lines were sent" % (taken, whole)
+        is_named = r.returncode == 1 and "gunzip -c" in r.stderr and r.stdout.strip() == "0 saved, 0 duplicates"
+        unpacked = Path(top, "backup.ndjson")
+        unpacked.write_bytes(subprocess.run(["gunzip", "-c", file], capture_output=True).stdout)
+        taken = sum(int(count.replace(",", "")) for count in re.findall(r"\d[\d,]*", run("import", "--partial", unpacked).stdout))
+        return is_named and taken >= whole, "after gunzip, %d of the %d whole lines were sent" % (taken, whole)
 
 
 main(body)

@@ -1,7 +1,7 @@
 """A cluster goes back to disks from before a delete, whose post and three edits are erased in the archive. A full export is taken, and then one with `--since`.
-The first has the implied delete once for the post and once for each edit. The second has it again.
+Release 0.9.3 wrote the implied delete in both.
 
-Right: the two pieces hold each event once. Control: the disks are not put back.
+Right: the two pieces hold each event once, and the first imports by itself, with the post deleted. Control: the disks are not put back.
 """
 
 import collections
@@ -9,7 +9,9 @@ import glob
 import json
 import os
 import signal
+import subprocess
 
+from apps_lib import Dev
 from erasure_lib import SECRET, Archived, claim, data, deletes
 from fs import T0, checkin, until
 from operator_lib import main
@@ -45,7 +47,12 @@ def body(bin, control):
         for piece in full, rest:
             with open(piece) as lines:
                 counts[piece] = sum(json.loads(line)["type"] == "delete" for line in lines if line.strip())
-        return counts.total() == 1, "the post's delete is %d times in the full export, and %d times in the next piece" % (counts[full], counts[rest])
+        said = "the post's delete is %d times in the full export, and %d times in the next piece" % (counts[full], counts[rest])
+        with Dev(bin, c.top, "--dir", c.top + "/new") as dev:
+            alone = subprocess.run([bin, "import", full, "--dir", c.top + "/new"], capture_output=True, text=True, timeout=120)
+            status = dev.get("/v1/users/100/posts/1?viewer=100")[0]
+        said += "; the first alone imports with %d %s, and its post gives %d" % (alone.returncode, alone.stderr.strip(), status)
+        return counts.total() == 1 and alone.returncode == 0 and status == 410, said
 
 
 main(body)

@@ -3,10 +3,8 @@ package feedshift.simulation;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import feedshift.core.config.Dc;
-import feedshift.core.config.Role;
 import feedshift.simhost.SimDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -51,16 +49,20 @@ class ErasedPastTest {
       Http.Reply reply = other.app().answer(EAST, call);
       assertThat(reply.status()).as(reply.text()).isEqualTo(200);
     }
+    String user = "/v1/users/" + Scenario.CROWD;
+    other.seconds(2);
+    assertThat(other.app().get(EAST, user + "/posts/1").status()).isEqualTo(410);
+    assertThat(other.app().counter(EAST, user, "deletes")).isZero();
   }
 
-  /** This bug is open. See journal/bugs/erased-post-outlives-its-delete.md. */
   @Test
-  void theNextPieceRepeatsNoDelete() {
+  void eachDeleteIsALineOfJustOnePiece() {
     Http.Reply full = run.admin(EAST, "export");
-    assertThat(full.text()).contains("delete");
+    assertThat(full.text()).contains("\"delete_lost\":true").doesNotContain("\"delete\"");
     String next =
         run.admin(EAST, "export?since=" + full.headerMap().get("Feedshift-Position")).text();
-    assumeFalse(next.contains("delete"), "expected to fail: both pieces have the delete");
+    assertThat(next.lines()).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(next.lines()).allMatch(line -> line.contains("\"delete\""));
   }
 
   @Test
@@ -73,13 +75,5 @@ class ErasedPastTest {
     run.delete(EAST);
     run.seconds(2);
     assertThat(run.app().counter(EAST, user, "deletes")).isOne();
-  }
-
-  @Test
-  void noDeleteIsSavedWhileALogNodeWouldCountIt() {
-    int old = run.cluster().nodes(WEST, Role.LOG)[0];
-    run.cluster().kill(old);
-    run.world().boot(old, _ -> {});
-    assertThat(run.admin(EAST, "export").text()).contains("erased").doesNotContain("delete");
   }
 }

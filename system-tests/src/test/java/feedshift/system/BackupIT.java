@@ -66,7 +66,9 @@ class BackupIT {
       Path old =
           Files.write(
               temp.resolve("old.ndjson"), exported.lines().map(BackupIT::withoutStamp).toList());
-      assertThat(restored.command("import", old).succeeded().out()).startsWith("0 saved");
+      restored.command("import", old).failed(1, "no checksum covers", "add --partial");
+      assertThat(restored.command("import", old, "--partial").succeeded().out())
+          .startsWith("0 saved");
       restored.command("export", "--since", last).failed(1, "another cluster");
       for (Gateway gateway : List.of(restored.east(), restored.west())) {
         eventually(() -> assertThat(answersAbout(gateway, post, rival)).isEqualTo(answers));
@@ -133,6 +135,7 @@ class BackupIT {
     cluster
         .command("import", Files.writeString(temp.resolve("bad.ndjson"), lines))
         .failed(1, "line 3", "rating");
+    Shell.feedshift("import", "--check", temp.resolve("bad.ndjson")).failed(1, "line 3", "rating");
   }
 
   @Test
@@ -151,7 +154,7 @@ class BackupIT {
             firstLines + " | \"$0\" import - --dir \"$1\"",
             Shell.LAUNCHER,
             cluster.dir())
-        .failed(1, "standard input is cut short");
+        .failed(1, "standard input is cut short", "Nothing is saved");
     assertThat(cluster.command("import", file, "--partial").succeeded().out())
         .startsWith("0 saved, 10 duplicates");
     cluster.command("import", Files.write(file, Events.gzip(""))).failed(1, "holds no events");

@@ -1,5 +1,6 @@
 package feedshift.cli.transfer;
 
+import feedshift.cli.console.Failure;
 import feedshift.core.event.ExportStamp;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class BackupCheck {
   private long exportedEvents;
   private long coveredEvents;
   private long checksum;
+  private long uncoveredEvents;
   private long stampedCoveredEvents;
 
   /** The events and stamps that follow come from this file. */
@@ -49,6 +51,8 @@ final class BackupCheck {
     if (ExportStamp.isCovered(json)) {
       coveredEvents++;
       checksum += ExportStamp.hash(json, 0, ExportStamp.startOfBlanks(json, json.length - 1));
+    } else if (Rivals.isExported(event)) {
+      uncoveredEvents++;
     }
   }
 
@@ -101,6 +105,32 @@ final class BackupCheck {
             : String.format(
                 Locale.ROOT, "; no checksum covers %,d of them", events - coveredEvents);
     return count + ", whole through the export of " + Instant.ofEpochSecond(latest / 1000) + doubt;
+  }
+
+  /**
+   * Throws unless every export is whole, proven so by a checksum, and follows on another.
+   *
+   * @param outcome a sentence on what is saved, or empty
+   */
+  void requireWhole(@Nullable String since, String outcome) {
+    String saved = outcome.isEmpty() ? ". " : ". " + outcome + ". ";
+    String flaw = flaw();
+    if (flaw == null && uncoveredEvents > 0) {
+      flaw =
+          String.format(
+              Locale.ROOT,
+              "no checksum covers %,d exported events, as in an export of a release before 0.3.0,"
+                  + " so a changed line would go unnoticed",
+              uncoveredEvents);
+    }
+    if (flaw != null) {
+      throw Failure.failed(flaw + saved + "To import it all the same, add --partial");
+    }
+    String gap = gap(since);
+    if (gap != null) {
+      throw Failure.failed(
+          gap + saved + "Name every piece, or the last that the cluster has with --since");
+    }
   }
 
   /** Why some export is not whole, or null. */

@@ -20,7 +20,15 @@ final class EventReader {
   private static final int MAX_EVENT_BYTES = 4 << 20;
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final int END = -1;
-  private static final String CUT_SHORT = "the gzip data is cut short";
+  private static final int PAUSE = -2;
+  private static final String CUT_SHORT =
+      "the gzip data is cut short. Use another copy, or unpack this one with gunzip -c and import"
+          + " the lines that you trust";
+
+  /** Says whether to read on when the bytes at hand are used up. */
+  interface Patience {
+    boolean readsOn() throws IOException;
+  }
 
   private final String file;
   private final Consumer<ExportStamp> onStamp;
@@ -37,6 +45,16 @@ final class EventReader {
   private long line = 1;
   private boolean inArray;
   private long element;
+  private boolean hasEnded;
+  private Patience patience = () -> true;
+
+  /** How far the event in {@link #text} is read. The depth is 0 between events. */
+  private int depth;
+
+  private long firstLine;
+  private boolean inString;
+  private boolean escaped;
+  private int digits;
 
   /** {@code file} is as in {@link InputEvent}. Nothing is read past known damage. */
   EventReader(
@@ -54,8 +72,23 @@ final class EventReader {
 
   /** The next event, or null at the end. */
   @Nullable InputEvent next() {
+    return next(() -> true);
+  }
+
+  /** The same, but also null if patience runs out first. The next call goes on from there. */
+  @Nullable InputEvent next(Patience patience) {
+    this.patience = patience;
+    if (depth > 0) {
+      return readEvent();
+    }
     for (int next = skipBlanks(); next != END; next = skipBlanks()) {
+      if (next == PAUSE) {
+        return null;
+      }
       if (next == '{') {
+        text.putByte('{');
+        firstLine = line;
+        depth = 1;
         return readEvent();
       }
       if (next == '[' && !inArray) {
@@ -70,13 +103,20 @@ final class EventReader {
     if (inArray) {
       throw failure(line, "the input is cut short inside an array");
     }
+    hasEnded = true;
     return null;
+  }
+
+  boolean hasEnded() {
+    return hasEnded;
   }
 
   /** Returns the first byte that is not white space. An empty export's stamp is a blank line. */
   private int skipBlanks() {
-    text.clear();
     while (true) {
+      if (pauses()) {
+        return PAUSE;
+      }
       int next = read();
       if (next == ' ' || next == '\t') {
         (text.size() < MAX_EVENT_BYTES ? text : text.clear()).putByte(next);
@@ -92,13 +132,11 @@ final class EventReader {
     }
   }
 
-  private InputEvent readEvent() {
-    long firstLine = line;
-    text.putByte('{');
-    boolean inString = false;
-    boolean escaped = false;
-    int digits = 0;
-    for (int depth = 1; depth > 0; ) {
+  private @Nullable InputEvent readEvent() {
+    while (depth > 0) {
+      if (pauses()) {
+        return null;
+      }
       if (position == end && !fill()) {
         throw failure(firstLine, "the event has no last brace, or the input is cut short");
       }
@@ -133,7 +171,17 @@ final class EventReader {
       }
     }
     noteStampBefore(text.size() - 1);
-    return new InputEvent(file, firstLine, inArray ? ++element : 0, text.toArray());
+    InputEvent event = new InputEvent(file, firstLine, inArray ? ++element : 0, text.toArray());
+    text.clear();
+    return event;
+  }
+
+  private boolean pauses() {
+    try {
+      return position == end && source.available() == 0 && !patience.readsOn();
+    } catch (IOException e) {
+      throw unreadable(String.valueOf(e.getMessage()));
+    }
   }
 
   private void noteStampBefore(int index) {

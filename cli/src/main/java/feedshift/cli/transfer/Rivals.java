@@ -2,7 +2,6 @@ package feedshift.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import feedshift.cli.console.Failure;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -85,9 +84,7 @@ final class Rivals implements Closeable {
         }
       }
     } catch (IOException e) {
-      throw Failure.failed(
-          "cannot write a temporary file in %s (%s); make room and run the import again"
-              .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()));
+      throw Spool.unwritable(e);
     }
   }
 

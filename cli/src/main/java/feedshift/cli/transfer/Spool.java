@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import feedshift.cli.console.Failure;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -21,6 +22,12 @@ final class Spool implements Closeable {
   private record Open(FileChannel file, DataOutputStream out) {}
 
   private @Nullable Open open;
+
+  static Failure unwritable(IOException cause) {
+    return Failure.failed(
+        "cannot write a temporary file in %s (%s); make room and run the import again"
+            .formatted(System.getProperty("java.io.tmpdir"), cause.getMessage()));
+  }
 
   DataOutputStream out() throws IOException {
     if (open == null) {

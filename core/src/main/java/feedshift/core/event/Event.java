@@ -27,6 +27,21 @@ public record Event(
   public static final int MAX_TEXT_BYTES = 32 * 1024;
   public static final int MAX_URL_BYTES = 4 * 1024;
 
+  /** The most contents of one identity. The post directory's work grows with their square. */
+  public static final int MOST_CONTENTS = 16;
+
+  /** The id of the post that it is or names. */
+  public long postId() {
+    return type.isPost() ? id : post;
+  }
+
+  /** The hash that tells its content from others of its identity. */
+  public long contentHash() {
+    ByteWriter bytes = new ByteWriter(64);
+    write(bytes);
+    return contentHash(bytes.array(), 0, bytes.size());
+  }
+
   Event withText(byte @Nullable [] other) {
     return new Event(actor, id, time, type, subject, post, rating, other, url);
   }

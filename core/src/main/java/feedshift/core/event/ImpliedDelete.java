@@ -1,7 +1,5 @@
 package feedshift.core.event;
 
-import feedshift.runtime.ByteWriter;
-
 /**
  * The delete that an erased event proves, for a log that has lost the real one. It has its post's
  * identity, so it takes no id that the author may yet use. It raises no counter, since the real
@@ -18,15 +16,13 @@ public final class ImpliedDelete {
     return of(erased.actor(), PostState.postId(erased));
   }
 
-  private static Event of(long author, long post) {
+  public static Event of(long author, long post) {
     return new Event(author, post, TIME, EventType.DELETE, author, post, 0, null, null);
   }
 
   /** The content hash of the one that has this identity. */
   public static long contentHash(long author, long post) {
-    ByteWriter bytes = new ByteWriter(64);
-    of(author, post).write(bytes);
-    return Event.contentHash(bytes.array(), 0, bytes.size());
+    return of(author, post).contentHash();
   }
 
   public static boolean is(EventView event) {

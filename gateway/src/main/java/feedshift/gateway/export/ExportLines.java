@@ -1,17 +1,13 @@
 package feedshift.gateway.export;
 
-import feedshift.core.event.Event;
 import feedshift.core.event.EventView;
 import feedshift.core.event.ExportStamp;
-import feedshift.core.event.ImpliedDelete;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.query.EventJson;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +20,6 @@ final class ExportLines {
 
   private final ExportStamp.Start start;
 
-  /** The log adds a lost delete to each range that has its post or one of the edits. */
-  private final Set<Event> impliedDeletes =
-      new TreeSet<>(Comparator.comparingLong(Event::actor).thenComparingLong(Event::id));
-
   private long events;
   private long checksum;
 
@@ -35,19 +27,25 @@ final class ExportLines {
     this.start = start;
   }
 
-  /** Takes the next chunk's worth of sized events. The chunk is empty if all were repeats. */
-  byte[] add(ByteReader in) {
+  /**
+   * Takes the next chunk's worth of sized events.
+   *
+   * @param isDeleteLost whether the export lacks the delete of the erased event at an offset
+   */
+  byte[] add(ByteReader in, IntPredicate isDeleteLost) {
     ByteWriter out = new ByteWriter();
     JsonOut json = new JsonOut();
     EventView event = new EventView();
     while (in.hasRemaining() && out.size() < CHUNK_BYTES) {
-      if (ImpliedDelete.is(event.wrapNext(in)) && !impliedDeletes.add(event.toEvent())) {
-        continue;
-      }
+      int offset = in.position();
+      event.wrapNext(in);
       if (events > 0) {
         closeEvent(out, events == 1 ? new ExportStamp(start, null) : null).putByte('\n');
       }
       EventJson.writeOpenEvent(json.clear(), event);
+      if (isDeleteLost.test(offset)) {
+        json.name("delete_lost").bool(true);
+      }
       ByteBuffer line = json.view();
       out.put(line.array(), line.arrayOffset(), line.limit());
       checksum += ExportStamp.hash(line.array(), line.arrayOffset(), line.limit());

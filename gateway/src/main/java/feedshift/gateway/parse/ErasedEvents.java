@@ -1,5 +1,8 @@
 package feedshift.gateway.parse;
 
+import feedshift.core.event.ImpliedDelete;
+import java.util.Map;
+import java.util.TreeMap;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Layout;
@@ -18,24 +21,41 @@ import java.util.stream.IntStream;
  * visible, so no cut has such a post without its delete.
  */
 public final class ErasedEvents {
+  public static final String LACKS_DELETE = "erased needs its post's delete, which is not saved";
+
   private final Layout layout;
   private final EventBatch events;
 
   /** Each event's position in the request. */
   private final IntArrayList positions = new IntArrayList();
 
+  /** The deletes that the events with {@code delete_lost} imply, by those events' indexes. */
+  private final Map<Integer, Event> implied = new TreeMap<>();
+
   ErasedEvents(Layout layout) {
     this.layout = layout;
     events = new EventBatch(layout);
   }
 
-  void add(Event event, int position) {
+  void add(Event event, int position, boolean isDeleteLost) {
+    if (isDeleteLost) {
+      implied.put(events.size(), ImpliedDelete.of(event.actor(), event.postId()));
+    }
     events.add(event);
     positions.add(position);
   }
 
-  /** Calls one of the two. */
-  public void check(GatewayNode node, Loop loop, Runnable onDeleted, Consumer<Problem> onProblem) {
+  /**
+   * Calls one of the three.
+   *
+   * @param onLost takes the implied deletes that must be saved before the request is sent again
+   */
+  public void check(
+      GatewayNode node,
+      Loop loop,
+      Runnable onDeleted,
+      Consumer<EventBatch> onLost,
+      Consumer<Problem> onProblem) {
     BitSet saved = new BitSet();
     BitSet visible = new BitSet();
     LogPoll poll = new LogPoll(layout, loop);
@@ -59,13 +79,19 @@ public final class ErasedEvents {
     }
     poll.run(
         () -> {
+          EventBatch lost = new EventBatch(layout);
+          implied.forEach((index, delete) -> {
+            if (!saved.get(index)) {
+              lost.add(delete);
+              saved.set(index);
+            }
+          });
           if (visible.cardinality() == events.size()) {
             onDeleted.run();
+          } else if (saved.cardinality() == events.size() && lost.size() > 0) {
+            onLost.accept(lost);
           } else if (saved.cardinality() == events.size()) {
-            onProblem.accept(
-                new Problem(
-                    503,
-                    "the delete of an erased post is not visible yet: send the request again"));
+            onProblem.accept(notVisibleYet());
           } else {
             int first = saved.nextClearBit(0);
             int position = positions.getInt(first);
@@ -77,9 +103,7 @@ public final class ErasedEvents {
             onProblem.accept(
                 new Problem(
                         400,
-                        "event "
-                            + position
-                            + ": erased needs its post's delete, which is not saved",
+"event " + position + ": " + LACKS_DELETE,
                         position,
                         "erased")
                     .alsoAt(later));
@@ -87,5 +111,10 @@ public final class ErasedEvents {
         },
         silent ->
             onProblem.accept(new Problem(503, silent + " did not answer: send the request again")));
+  }
+
+  public static Problem notVisibleYet() {
+    return new Problem(
+        503, "the delete of an erased post is not visible yet: send the request again");
   }
 }

@@ -212,7 +212,7 @@ class EventParserTest {
       }
       ExportLines export = new ExportLines(new ExportStamp.Start(0, "AAAA", TIME));
       String lines =
-          new String(export.add(new ByteReader(events)), StandardCharsets.UTF_8)
+          new String(export.add(new ByteReader(events), _ -> false), StandardCharsets.UTF_8)
               + new String(export.finish(), StandardCharsets.UTF_8);
       assertThat(bytes(utf8(lines))).isEqualTo(events);
       accepted++;

@@ -5,6 +5,7 @@ import static feedshift.gateway.Fixtures.TIME;
 import static feedshift.gateway.Fixtures.parse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import feedshift.core.event.ExportStamp;
@@ -31,21 +32,31 @@ class ImpliedDeletesTest {
   }
 
   @Test
-  void anExportHasOnceWhatSeveralRangesImply() {
-    String other = delete(2, 2, RESERVED);
+  void anExportMarksJustTheErasedLinesWhoseDeletesItLacks() {
+    byte[] range = events(erased(1, "") + erased(2, ""), true);
+    ExportLines lines = new ExportLines(new ExportStamp.Start(0, "AAAA", TIME));
 
-    assertThat(export(IMPLIED, IMPLIED + other, other))
-        .hasLineCount(2)
-        .isEqualTo(export(IMPLIED + other));
+    String text =
+        new String(lines.add(new ByteReader(range), offset -> offset > 0), UTF_8)
+            + new String(lines.finish(), UTF_8);
+
+    assertThat(text.lines().map(line -> parse(line).path("delete_lost").asBoolean(false)))
+        .containsExactly(false, true);
+    assertThat(events(text, true)).isEqualTo(range);
   }
 
-  private static String export(String... ranges) {
-    ExportLines lines = new ExportLines(new ExportStamp.Start(0, "AAAA", TIME));
-    StringBuilder text = new StringBuilder();
-    for (String range : ranges) {
-      text.append(new String(lines.add(new ByteReader(events(range, true))), UTF_8));
-    }
-    return text + new String(lines.finish(), UTF_8);
+  @Test
+  void onlyAnErasedLineMaySayThatItsDeleteIsLost() {
+    assertThatThrownBy(() -> events(IMPLIED.replace("}}", "},\"delete_lost\":true}"), true))
+        .hasMessageContaining("delete_lost is not a field of the type delete");
+    assertThatThrownBy(() -> events(erased(1, ",'delete_lost':1"), true))
+        .hasMessageContaining("delete_lost must be true or false");
+  }
+
+  private static String erased(long id, String more) {
+    return "{'id':%d,'actor':1,'time':%d,'type':'checkin','restaurant':7,'erased':'%s'%s}\n"
+        .formatted(id, TIME, "0123456789abcdef", more)
+        .replace('\'', '"');
   }
 
   private static byte[] events(String lines, boolean isRestore) {

@@ -1,22 +1,19 @@
 package feedshift.log.erase;
 
+import feedshift.core.config.ClusterVersion;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.event.ErasedText;
-import feedshift.core.event.Event;
 import feedshift.core.event.EventView;
-import feedshift.core.event.ImpliedDelete;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.Places;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Refused;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -55,12 +52,11 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
   /** Takes the texts out of an export's range that its files may yet hold. */
   CompletableFuture<LogApi.Events> forExport(LogApi.EventsQuery query, LogApi.Events range) {
     return read(() -> {
-      // An export must hold the delete of each erased post, or it could not be imported.
+      // An export must hold or imply the delete of each erased post, or it could not be imported.
       Place limit = Places.min(horizon, query.to());
       Predicate<EventView> isDead = texts.deadIn(query.from(), range.reached(), limit);
       ByteWriter out = new ByteWriter(range.events().length);
-      Set<Event> implied =
-          new TreeSet<>(Comparator.comparingLong(Event::actor).thenComparingLong(Event::id));
+      IntArrayList lostDeletes = new IntArrayList();
       EventView event = new EventView();
       for (ByteReader in = new ByteReader(range.events()); in.hasRemaining(); ) {
         if (event.wrapNext(in).isErased()
@@ -71,13 +67,16 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
                 Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
           }
           // The log had lost this delete, and has saved it again only after the export's cut.
-          implied.add(ImpliedDelete.of(event));
+          if (!partition.layout().isAtLeast(ClusterVersion.V0_10_0)) {
+            throw new Refused(
+                Refused.Reason.CUT_TOO_OLD, "an erased post was deleted again since the export began");
+          }
+          lostDeletes.add(out.size());
         }
         EventView line = isDead.test(event) ? ErasedText.shortest(event) : event;
         out.putSized(line.array(), line.offset(), line.length());
       }
-      implied.forEach(delete -> delete.writeSized(out));
-      return new LogApi.Events(range.reached(), out.toArray());
+      return new LogApi.Events(range.reached(), out.toArray(), lostDeletes.toIntArray());
     });
   }
 

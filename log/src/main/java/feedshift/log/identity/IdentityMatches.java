@@ -1,5 +1,6 @@
 package feedshift.log.identity;
 
+import feedshift.core.event.Event;
 import feedshift.core.event.EventView;
 import feedshift.core.event.ImpliedDelete;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
@@ -12,10 +13,7 @@ public final class IdentityMatches {
   /** Stands in for the mirrored offset of an event that the home stream holds. */
   public static final long AT_HOME = -1;
 
-  /** The post directory's work grows with the square of a post's contents. */
-  private static final int MOST_CONTENTS = 16;
-
-  private final LongArraySet otherContents = new LongArraySet(MOST_CONTENTS);
+  private final LongArraySet otherContents = new LongArraySet(Event.MOST_CONTENTS);
   private long actor;
   private long id;
   private boolean isImplied;
@@ -58,7 +56,7 @@ public final class IdentityMatches {
       atHome = true;
     } else if (hash == contentHash) {
       mirroredOffset = where;
-    } else if (otherContents.size() < MOST_CONTENTS) {
+    } else if (otherContents.size() < Event.MOST_CONTENTS) {
       otherContents.add(hash);
     }
   }
@@ -78,7 +76,7 @@ public final class IdentityMatches {
    * accepted.
    */
   public boolean canBeRestored() {
-    return !atHome && !isMirrored() && otherContents.size() < MOST_CONTENTS;
+    return !atHome && !isMirrored() && otherContents.size() < Event.MOST_CONTENTS;
   }
 
   /** Whether the home stream holds this content. */

@@ -53,7 +53,8 @@ public final class RefusedException extends FeedshiftException {
 
   RefusedException ofLoss(HeldToken refused, String history) {
     String detail = String.valueOf(getMessage());
-    return new RefusedException(status, detail, position, field, distances, refused + " " + history);
+    return new RefusedException(
+        status, detail, position, field, distances, refused + " " + history);
   }
 
   /** Every event that is known to have this fault. A gateway before 0.6.1 names only the first. */

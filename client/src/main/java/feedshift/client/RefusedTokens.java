@@ -29,8 +29,8 @@ final class RefusedTokens {
    * When a gateway told of a loss.
    *
    * @param number its place among this client's answers, or {@link #ELSEWHERE}
-   * @param history what it called the cluster's history, which each restore changes. It is empty
-   *     if a proxy drops the header, and null if the app has not passed it on
+   * @param history what it called the cluster's history, which each restore changes. It is empty if
+   *     a proxy drops the header, and null if the app has not passed it on
    */
   record Moment(long number, @Nullable String history) {
     /** The number of an answer to another process, which may have come at any time. */

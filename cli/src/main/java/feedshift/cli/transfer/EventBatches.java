@@ -44,7 +44,8 @@ final class EventBatches implements Batches, Closeable {
 
   private EventBatches(List<Path> files, boolean idsAreExact, boolean areSent) {
     for (Path file : files) {
-      if (!file.equals(InputFile.STANDARD_INPUT) && (!Files.exists(file) || Files.isDirectory(file))) {
+      if (!file.equals(InputFile.STANDARD_INPUT)
+          && (!Files.exists(file) || Files.isDirectory(file))) {
         throw Failure.usage(file + " is not a file");
       }
     }

@@ -71,7 +71,12 @@ final class InputIdentities implements Closeable {
   }
 
   void noteContent(long actor, long id, long contentHash, InputEvent at) {
-    add(actor, id, Rivals.isExported(at) ? Kind.EXPORTED_CONTENT : Kind.APP_CONTENT, contentHash, at);
+    add(
+        actor,
+        id,
+        Rivals.isExported(at) ? Kind.EXPORTED_CONTENT : Kind.APP_CONTENT,
+        contentHash,
+        at);
   }
 
   void noteDelete(long author, long post, InputEvent at) {

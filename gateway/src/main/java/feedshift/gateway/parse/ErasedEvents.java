@@ -1,18 +1,18 @@
 package feedshift.gateway.parse;
 
-import feedshift.core.event.ImpliedDelete;
-import java.util.Map;
-import java.util.TreeMap;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Layout;
 import feedshift.core.event.Event;
+import feedshift.core.event.ImpliedDelete;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.routing.LogPoll;
 import feedshift.runtime.Loop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -101,11 +101,7 @@ public final class ErasedEvents {
                     .map(positions::getInt)
                     .toArray();
             onProblem.accept(
-                new Problem(
-                        400,
-"event " + position + ": " + LACKS_DELETE,
-                        position,
-                        "erased")
+                new Problem(400, "event " + position + ": " + LACKS_DELETE, position, "erased")
                     .alsoAt(later));
           }
         },

@@ -1,10 +1,9 @@
 package feedshift.log.erase;
 
-import feedshift.core.config.ClusterVersion;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.event.ErasedText;
 import feedshift.core.event.EventView;
 import feedshift.log.partition.Partition;
@@ -12,6 +11,7 @@ import feedshift.log.partition.Places;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Refused;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +69,8 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
           // The log had lost this delete, and has saved it again only after the export's cut.
           if (!partition.layout().isAtLeast(ClusterVersion.V0_10_0)) {
             throw new Refused(
-                Refused.Reason.CUT_TOO_OLD, "an erased post was deleted again since the export began");
+                Refused.Reason.CUT_TOO_OLD,
+                "an erased post was deleted again since the export began");
           }
           lostDeletes.add(out.size());
         }

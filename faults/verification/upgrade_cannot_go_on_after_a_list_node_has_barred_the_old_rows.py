@@ -31,7 +31,7 @@ def body(bin, control):
         if control:
             c.await_ready()
         upgrade_stopped(c, bin)
-        return until(lambda: feed() == 200, 60), "the feed gets %d, and the shards say %s" % (feed(), [shard["detail"] for shard in c.shards("east")])
+        return until(lambda: feed() == 200, 5), "the feed gets %d, and the shards say %s" % (feed(), [shard["detail"] for shard in c.shards("east")])
 
 
 main(body)

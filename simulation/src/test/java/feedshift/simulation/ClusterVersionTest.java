@@ -92,9 +92,7 @@ class ClusterVersionTest {
 
   /** The rosters are then as release 0.9.3 left them, and one node answers as that release does. */
   private void goBackToBeforeTheRecord(int old) {
-    cluster.kill(cluster.all());
-    Arrays.stream(cluster.all()).forEach(node -> world.disk(node).delete("roster"));
-    cluster.start(cluster.all());
+    UpgradeChore.forgetTheVersion(cluster);
     world.withdraw(old, VersionApi.OF_NODE);
     cluster.awaitReady(Duration.ofSeconds(30));
   }

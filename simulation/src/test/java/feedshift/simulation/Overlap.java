@@ -55,6 +55,9 @@ final class Overlap {
     if (mendsZones(trial.world.seed())) {
       chores.add(new ZonesChore(this));
     }
+    if (UpgradeChore.isIn(trial.world.seed())) {
+      chores.addFirst(new UpgradeChore(this));
+    }
   }
 
   /** Of the seeds with {@link Zoning}, the odd ones start without naming their zones. */

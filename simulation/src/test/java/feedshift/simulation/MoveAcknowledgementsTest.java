@@ -2,14 +2,15 @@ package feedshift.simulation;
 
 import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Bounds a move's harm to acknowledgements. Syncs take time, and all that a log node sends shares
@@ -34,10 +35,11 @@ class MoveAcknowledgementsTest {
 
   /** An open bug: replication waits behind the replays that fill a log node's link. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aMoveSlowsAcknowledgementsByAQuarterAtMost() {
     Times times = move();
     double ratio = (double) p99(times.during()) / p99(times.before());
-    assumeTrue(ratio <= 1.25, "expected to fail: their p99 is " + ratio + " times as long");
+    KnownIssue.unless(ratio <= 1.25, "their p99 is " + ratio + " times as long");
   }
 
   private Times move() {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /** Overlapping procedures from fixed seeds. {@code simulation/sweep SEED} shows what one does. */
 class OverlapsTest {
   static LongStream seeds() {
-    return LongStream.of(6, 14, 19, 39, 73, 91).map(offset -> Overlap.FIRST_SEED + offset);
+    return LongStream.of(5, 6, 14, 19, 39, 55, 73, 91).map(offset -> Overlap.FIRST_SEED + offset);
   }
 
   /** Each run takes up to a minute, so they run side by side. */

@@ -20,7 +20,7 @@ final class UpgradeChore implements Chore {
   }
 
   static boolean isIn(long seed) {
-    return seed % 5 == 0;
+    return seed % 5 == 0 && !Zoning.isIn(seed);
   }
 
   /** Restarts all nodes with no recorded version, as release 0.9.3 leaves them. */

@@ -8,7 +8,9 @@ import feedshift.core.api.DcState;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +19,7 @@ import picocli.CommandLine.Option;
     name = "abandon",
     description = {
       "Declares a data center gone, so that the other one stops waiting for it.",
+      "The other one shows its events as far as their order is known, and holds back the rest.",
       "Send no app to it afterwards. It can return only through refill, which keeps what its disks hold."
     })
 public final class AbandonCommand implements Callable<Integer> {
@@ -27,12 +30,22 @@ public final class AbandonCommand implements Callable<Integer> {
 
   @Option(
       names = "--dc",
-      required = true,
-      description = "The data center that is gone: east or west.")
-  Dc gone = Dc.WEST;
+      description =
+          "The data center that is gone: east or west. Once it is abandoned, --show-rest needs none.")
+  @Nullable Dc named;
 
-  /** Whether control's leader took the last call. It refuses while mirrored events wait. */
+  @Option(
+      names = "--show-rest",
+      description =
+          "Also shows its events that are held back, although earlier ones may never have arrived. This cannot be undone.")
+  boolean showsRest;
+
+  private Dc gone = Dc.WEST;
+
+  /** Whether control's leader took the last call. It refuses while it counts mirrored events. */
   private boolean isHeard;
+
+  private @Nullable DcState lastState;
 
   @Override
   public Integer call() throws InterruptedException {
@@ -40,8 +53,12 @@ public final class AbandonCommand implements Callable<Integer> {
     if (config.dcs().size() == 1) {
       throw Failure.usage("this cluster has only one data center");
     }
-    Dc survivor = gone.other();
+    if (named == null && !showsRest) {
+      throw Failure.usage("say with --dc which data center is gone");
+    }
     try (Probe probe = new Probe(config)) {
+      gone = named == null ? HeldEvents.abandonedSide(probe) : named;
+      Dc survivor = gone.other();
       DcState before = RefillCommand.awaitState(probe, survivor);
       if (before == null) {
         throw whyNot(probe);
@@ -52,16 +69,23 @@ public final class AbandonCommand implements Callable<Integer> {
       if (!Deadline.after(WAIT).await(() -> tryToAbandon(probe))) {
         throw whyNot(probe);
       }
+      System.out.printf(
+          "The %s goes on alone. To bring the %s back, start its nodes and run: feedshift refill --dc %s%n",
+          survivor, gone, gone);
+      HeldEvents held = new HeldEvents(probe, gone);
+      if (showsRest) {
+        held.show(Objects.requireNonNull(lastState));
+      } else {
+        held.announce(Objects.requireNonNull(lastState));
+      }
     }
-    System.out.printf(
-        "The %s goes on alone. To bring the %s back, start its nodes and run: feedshift refill --dc %s%n",
-        survivor, gone, gone);
     return 0;
   }
 
   private boolean tryToAbandon(Probe probe) {
     isHeard = probe.abandonPeerOf(gone.other());
     DcState state = probe.state(gone.other());
+    lastState = state;
     return state != null && state.hasGoneOnAlone();
   }
 
@@ -75,7 +99,7 @@ public final class AbandonCommand implements Callable<Integer> {
     }
     if (!isHeard || state.mayHideMirrored()) {
       return Failure.failed(
-          "the %1$s goes on alone once it shows all events that it has from the %2$s. Check that the nodes of the %1$s are ready and run this release, and run this again"
+          "the %1$s goes on alone once it has counted its events from the %2$s. Check that the nodes of the %1$s are ready and run this release, and run this again"
               .formatted(gone.other(), gone));
     }
     return Failure.failed(

@@ -1,13 +1,14 @@
 package feedshift.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.consensus.TestGroup;
 import feedshift.consensus.replica.RaftApi;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockedLeaderTest {
   private final TestGroup group = TestGroup.formed(1);
@@ -36,11 +37,12 @@ class BlockedLeaderTest {
 
   /** An open bug: only the third member can send entries to both others. */
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aLeaderThatLosesThemOnOneLinkHandsOverToTheThirdMember() {
     world.setLoss((from, to, method) -> from + to == 1 && method.equals(RaftApi.ECHO.name()));
     run(30);
     group.assertAllAgree();
-    assumeTrue(group.leader().node == 2, "expected to fail: the leader stays");
+    KnownIssue.unless(group.leader().node == 2, "the leader stays");
   }
 
   @Test

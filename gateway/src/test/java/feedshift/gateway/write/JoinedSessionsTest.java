@@ -149,7 +149,7 @@ class JoinedSessionsTest {
         3,
         out -> {
           out.putSignedVarLong(0).putByte(0);
-          stamps.write(out);
+          stamps.write(3, out);
           out.putVarLong(4);
           for (int stream = 0; stream < 4; stream++) {
             out.putVarLong(stream == Fixtures.LAYOUT.stream(home, 0) ? 1 : 0);

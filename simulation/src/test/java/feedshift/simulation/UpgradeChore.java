@@ -55,7 +55,8 @@ final class UpgradeChore implements Chore {
   @Override
   public void awaitEnd(Dc dc) {
     cluster.await(
-        () -> Arrays.stream(cluster.nodes(dc)).filter(cluster.world::isUp).allMatch(this::hasNewest),
+        () ->
+            Arrays.stream(cluster.nodes(dc)).filter(cluster.world::isUp).allMatch(this::hasNewest),
         Overlap.PATIENCE,
         () -> "some nodes of the " + dc + " lack the newest version");
   }

@@ -1,3 +1,5 @@
+Partly outdated: an export now [marks the erased line](../lost-deletes-in-exports.md), and writes no early delete.
+
 # An erased post in the archive outlived its delete
 
 ## Found by

@@ -1,3 +1,5 @@
+Outdated: [one right clock is now enough](../refresh-clocks.md), and it may be the app's.
+
 # Two fast clocks made a refresh skip posts
 
 ## Found by

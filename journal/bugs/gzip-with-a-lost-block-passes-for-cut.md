@@ -1,3 +1,5 @@
+Outdated: a gzip member without its checksum now [gives no event](../imports-drop-nothing.md#no-guessing-at-gzip).
+
 # A gzip file with a lost block passed for one that is cut short
 
 ## Found by

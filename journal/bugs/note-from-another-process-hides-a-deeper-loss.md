@@ -1,3 +1,5 @@
+Outdated: the note now [carries the history of its 409](../loss-reports.md).
+
 # A note from another process hid a deeper loss
 
 One case of this bug is open.

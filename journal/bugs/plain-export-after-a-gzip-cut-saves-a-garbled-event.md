@@ -1,3 +1,5 @@
+Outdated: a gzip member without its checksum now [gives no event](../imports-drop-nothing.md#no-guessing-at-gzip).
+
 # A plain export after a cut in gzip data saved a garbled event
 
 ## Found by

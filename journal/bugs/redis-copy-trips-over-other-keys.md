@@ -1,3 +1,5 @@
+Partly outdated: the copy now [looks at every key](../imports-drop-nothing.md#redis-and-pandas).
+
 # The Redis copy made follows out of an app's other keys
 
 ## Found by

@@ -1,3 +1,5 @@
+Outdated: a gzip member without its checksum now [gives no event](../imports-drop-nothing.md#no-guessing-at-gzip).
+
 # A torn gzip piece before the next one saves a garbled event
 
 ## Found by

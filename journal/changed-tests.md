@@ -303,3 +303,64 @@ What followed from these verdicts:
 - The original script of the slow export ran once on the fix, and passed.
 - The case of `LostClaimsTest` now searches all files for the text after 20 s. Without the old disks, the same steps erased it in that time.
 - The first form of `StuckPurgeTest`'s case was run again. With the west's stores paused, the east's purge is simply `done`, so that fault never caused the wait.
+
+## Release 0.10.0
+
+A model that wrote none of them read every line that was removed from a test or fault script since d4d8c244, and what took its place. Cases that were only added are not listed.
+
+### Looser at first, and made strict again
+
+| test | what had changed | now |
+| --- | --- | --- |
+| `ClaimKeeperTest`, `HiddenArchiveTest`, and eleven cases of `CopiedClusterTest` | They were deleted with the claims. Nothing tested a hidden bucket, a hanging archive, the upgrade, or erasure in a copy of the archive | `OwnerKeysTest`, `StuckPurgeTest` and `CopiedClusterTest` have those. A folder that is mounted late has only a fault script |
+| `RenewalTest`, `StepChecksumsTest`, and the cases for old totals in `SecondMoveTest` and `ArbiterTest` | They were deleted with the excuse for old totals, and nothing in `bin/test` touched the replay that replaces it | `RowStorageTest` and `SavedFetchTest` do |
+| `SessionErasTest` | After a 409 it kept the old token, where it had gone on with the answer's | The answer's token must go on too |
+| `CutPlannerTest`, `ControlStateTest` | The first told the planner to wait by itself, so it passed even if no leader did. The second no longer required parts after a mere outage of control | `FirstCutTest` has both in a whole cluster |
+| `upgrade_cannot_go_on_after_a_list_node_has_barred_the_old_rows` | The feed got 60 s in place of 5 | 5 s |
+
+### Changed because the promise has changed
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ServingListCopyTest`, and `sick_rows_that_return_undo_a_rollback`, which is now `plain_rollback_lets_an_outvoted_list_copy_serve` | A list copy that returning row copies outvote had to serve on. It must now stop until `--trust-list` | Reversed on purpose, and as exact. An operator who rolled back from sick row nodes needs that flag when they return |
+| `GzipEndingTest`, two cases of `InputFilesTest`, and both `cut_gzip_` scripts | A cut gzip member had to give its whole lines. It must now give none, and name `gunzip -c` | The old promise let a flipped bit save a false event. The scripts still require every whole line by the new way |
+| `InputFilesTest`, `BackupIT` | An export without a checksum needs `--partial` | Stricter |
+| `AbandonedSideTest`, `SurvivorTest`, `ErasureProceduresTest`, and two scripts of `abandon` | They give `--show-rest` before they require the mirrored events | As strict. `HeldEventsTest` covers the default |
+| `LogArchiveIT`, `LostClaimsTest`, `CopiedClusterTest`, and the archive's scripts | They run `archive claim` where a purge had to end unaided, or after a deletion of the claims | Looser by that one command, which the proof below requires. The simulated operator never claims while the key's first holder runs, so a key that is lost needlessly still fails a story |
+| `FullListTest`, `ListRoomTest` | Their figures are shares of the memory and the overflow, and one fills the store with 170 rounds in place of 80 | As strict. The capacity has doubled |
+| `ErasureProceduresTest`, `ErasureScenariosTest`, `StoredClusterTest` | Erasure and eras no longer wait for a node that may be old | Reversed, since no such node can run. A purge is still not done while one of its own nodes is away |
+| `ErasureScenariosTest` | `waiting` is 60 for 30 posts with one edit each | It now counts texts, as promised |
+| `ReplacedMachineTest` | A higher generation no longer brings back a token that was removed by hand | Stricter |
+| Four scripts that replace a whole data center | They give `--accept-loss` | As strict |
+| `verify_lifts_the_wait_for_a_list_copys_replay` | Its set-up waits for the rollback's goal, and not for `idle` | As strict. A barred shard no longer becomes idle |
+| `redis_copy_trips_over_the_apps_other_keys` | Its control has no unknown set | As strict. The copy now refuses any |
+
+### Deleted with what they tested
+
+These ran a program older than 0.9.3 beside the current one. The handshake now refuses that, which `OlderPeersTest` requires.
+
+- `OutdatedStoresTest` and `RefillMarkTest`, and cases of `SeatMovesTest`, `ArbiterTest`, `ShortTextsTest`, `ViewScenariosTest`, `ChosenIdsTest` and `ErasedPastTest`.
+- `UpgradeIT`'s ten rolling upgrades. It has one from 0.9.3 under traffic, and stopped ones from 0.2.0 and 0.9.0. So the folders of the other releases are opened only in `StoredClusterTest`, and not on real processes.
+- The rolling part of the scripts that begin on 0.8.0 to 0.9.1. They now stop all nodes or begin on 0.9.3, and so no longer judge reads during such an upgrade.
+
+### As strict, or stricter
+
+- The expected failures of `LostDisksTest`, `RemainsTest`, `StaleRefillTest`, `SessionErasTest`, `CutPlannerTest`, `MismatchTest`, `ChosenIdsTest`, `ChosenMarksTest`, `ErasureDeadlinesTest`, `ErasedPastTest`, `BatcherTokensTest` and one of `RefreshTest` became assertions.
+- The other expected failures keep their conditions, and now fail the build once they pass.
+- `PairingTest` lost an excuse, and the simulated operator no longer deletes damaged objects.
+- `DeployPlannerTest`, `BalancerTest`, `FillerTest`, `SlowShardTest`, `ImpliedDeletesTest` and the tests of the TypeScript batcher follow a changed interface.
+- `controls_old_disks_show_partitions_one_by_one` thaws its frozen node after 15 s, since the first cut now waits for it.
+
+### The proofs
+
+| claim | its test | verdict |
+| --- | --- | --- |
+| [No node can tell a copy of its cluster from a restart](archive-owner-key.md) | `CopiedClusterTest` | Sound for an archive with readable texts, which is the assumption that it states |
+| [An abandoned side that hears nothing cannot be stopped](islands.md) | `AbandonedSideTest` | Sound. The test requires the acknowledgement, the stop at the heal, and the event on both sides after the refill |
+| [Nor can two replaced machines](islands.md) | `ReplacedMachineTest` | Sound only because writes go on while control is down, which is a choice, as the entry says. The guard of `nodes replace` keeps the default safe |
+| [Only an operator can decide about held events](held-events.md) | `HeldEventsTest` | Sound. Their number has no bound, and refusing writes without control would give it none either |
+| [A lone copy cannot be checked](limits-of-verification.md) | `ServingListCopyTest` | Sound while nothing but the stores builds a copy. The test plays both runs |
+| [A copy can go wrong after any verification](limits-of-verification.md) | `DailyVerificationTest` | Sound. The day's bound does not hold for a shard without row copies, or for one that misses its turn |
+| [A partition without a majority must stop reads](limits-of-verification.md) | `LostMajorityTest` | Sound for pages and for a post's counters. The entry says which reads it does not cover |
+
+[Old short texts](old-short-texts.md) and [clocks that are all fast](refresh-clocks.md) have no proof, claim none, and stay known issues.

@@ -7,6 +7,7 @@ import feedshift.control.ledger.RowStores;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.StoreLedger;
+import feedshift.control.views.ViewKeeper;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -48,7 +49,9 @@ public final class Opening {
                         : finished(target, dc, number)))
             .toList();
     List<ViewApi.State> views =
-        first.config().views().stream().map(ViewApi.State::fromTheStart).toList();
+        first.config().views().stream()
+            .map(view -> ViewApi.State.fromTheStart(ViewKeeper.newEdition(first, view, 0)))
+            .toList();
     return new Decision(
         1,
         Collections.nCopies(first.streams(), 0L),
@@ -58,6 +61,7 @@ public final class Opening {
         0,
         new RowStores(0, first.sharding(), target.rowStore(), target.sharding()),
         views.isEmpty() ? null : new ViewApi.States(views),
+        null,
         null);
   }
 

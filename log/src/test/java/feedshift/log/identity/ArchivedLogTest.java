@@ -16,7 +16,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Outcome;
@@ -29,6 +28,7 @@ import feedshift.log.TestCluster;
 import feedshift.log.partition.DiskReserve;
 import feedshift.log.partition.Places;
 import feedshift.runtime.Refused;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimObjectStore.State;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas that may keep 1 MiB each, and know their last 1,000 identities by identity alone. */
 class ArchivedLogTest {
@@ -135,6 +136,7 @@ class ArchivedLogTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
   void anArchiveThatIsKnownToHangHoldsNoFurtherRequest() {
     fill();
     cluster.archive.setDelay(Duration.ofHours(1));
@@ -143,7 +145,7 @@ class ArchivedLogTest {
     long start = world.nanoTime();
     assertThrows(Refused.class, () -> sendAlone(leader, sent.subList(2, 3)));
     Duration held = Duration.ofNanos(world.nanoTime() - start);
-    assumeTrue(held.toSeconds() < 1, () -> "expected to fail: it was held for " + held);
+    KnownIssue.unless(held.toSeconds() < 1, "it was held for " + held);
   }
 
   @Test

@@ -13,7 +13,7 @@ final class Overflow {
   private final long extentBytes;
   private final int mostExtents;
   private volatile int extents;
-  private volatile int allowedExtents;
+  private volatile int offeredExtents;
   private volatile long freeDiskBytes;
 
   /** A disk that has refused an extent is asked again only once it has more room than this. */
@@ -25,13 +25,15 @@ final class Overflow {
     this.mostExtents = mostExtents;
   }
 
-  /** Allows half of the disk that would be free without it, since replays need scratch files. */
+  /** Offers half of the disk that would be free without it, since replays need scratch files. */
   void noteFreeDisk(long freeBytes) {
     freeDiskBytes = freeBytes;
-    allowedExtents =
-        freeBytes <= refusedAtBytes
-            ? 0
-            : (int) Math.min(mostExtents, (bytes() + freeBytes) / 2 / extentBytes);
+    offeredExtents =
+        hasRoom() ? (int) Math.min(mostExtents, (bytes() + freeBytes) / 2 / extentBytes) : 0;
+  }
+
+  private boolean hasRoom() {
+    return freeDiskBytes >= refusedAtBytes + extentBytes;
   }
 
   int extents() {
@@ -42,21 +44,25 @@ final class Overflow {
     return extents * extentBytes;
   }
 
-  /** What it has, and what it may still take. */
+  /** What it has, and what it offers for new writes. */
   long limitBytes() {
-    return Math.max(extents, allowedExtents) * extentBytes;
+    return Math.max(extents, offeredExtents) * extentBytes;
   }
 
-  /** Returns one more extent, or null at the limit. */
+  /**
+   * Returns one more extent, or null if there is none. It may pass its offer, since a replay must
+   * hold again what was accepted while the disk had more room.
+   */
   synchronized @Nullable MemorySegment grow() {
-    if (extents >= allowedExtents) {
+    if (extents == mostExtents || !hasRoom()) {
       return null;
     }
     MemorySegment extent = host.mapOnDisk(extentBytes);
     if (extent == null) {
-      refusedAtBytes = freeDiskBytes + extentBytes;
-      allowedExtents = 0;
+      refusedAtBytes = freeDiskBytes;
+      offeredExtents = 0;
     } else {
+      freeDiskBytes = freeDiskBytes - extentBytes;
       extents = extents + 1;
     }
     return extent;

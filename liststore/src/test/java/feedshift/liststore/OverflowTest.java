@@ -1,0 +1,47 @@
+package feedshift.liststore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.simhost.SimWorld;
+import org.junit.jupiter.api.Test;
+
+class OverflowTest {
+  private static final int EXTENT_BYTES = 4096;
+
+  private final SimWorld world = new SimWorld(1);
+  private final Overflow overflow = new Overflow(world.host(0), EXTENT_BYTES, 10);
+
+  @Test
+  void itOffersHalfOfTheDiskButAReplayMayTakeAllOfIt() {
+    overflow.noteFreeDisk(6 * EXTENT_BYTES);
+    assertThat(overflow.limitBytes()).isEqualTo(3 * EXTENT_BYTES);
+    assertThat(growAll()).isEqualTo(6);
+  }
+
+  @Test
+  void itNeverOutgrowsTheMemory() {
+    overflow.noteFreeDisk(1L << 40);
+    assertThat(overflow.limitBytes()).isEqualTo(10 * EXTENT_BYTES);
+    assertThat(growAll()).isEqualTo(10);
+  }
+
+  @Test
+  void aDiskThatRefusesIsOfferedAgainOnlyOnceItHasMoreRoom() {
+    world.disk(0).setCapacity(0);
+    overflow.noteFreeDisk(6 * EXTENT_BYTES);
+    assertThat(growAll()).isZero();
+    overflow.noteFreeDisk(6 * EXTENT_BYTES);
+    assertThat(overflow.limitBytes()).isZero();
+
+    overflow.noteFreeDisk(8 * EXTENT_BYTES);
+    assertThat(overflow.limitBytes()).isEqualTo(4 * EXTENT_BYTES);
+  }
+
+  private int growAll() {
+    int added = 0;
+    while (overflow.grow() != null) {
+      added++;
+    }
+    return added;
+  }
+}

@@ -25,6 +25,15 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [loading-history](loading-history.md) | imports find the pace of the slowest store |
 | [log-seats](log-seats.md) | log nodes are added and drained by giving seats away |
 | [join-first](join-first.md) | an emptied replica joins before it reads its archived past |
+| [stale-descriptors-under-zgc](stale-descriptors-under-zgc.md) | a bug in the JVM could send a write to the wrong file |
+| [terms-in-records](terms-in-records.md) | the record that opens a term names the term before it |
+| [short-replicas-answer-no-reader](short-replicas-answer-no-reader.md) | a replica that is known to lack events answers no reader |
+| [refill-begins-at-its-source](refill-begins-at-its-source.md) | only a call to the source begins a refill |
+| [archive-owner-key](archive-owner-key.md) | no system can tell a copy from a restart, so the archive has a key that no disk holds |
+| [damaged-bytes-and-erasure](damaged-bytes-and-erasure.md) | damaged bytes are zeroed, and a hung file is named |
+| [old-short-texts](old-short-texts.md) | the failed attempt at erasing old short texts in place |
+| [imports-drop-nothing](imports-drop-nothing.md) | what waits in a pipe, and one validator for `--check` |
+| [lost-deletes-in-exports](lost-deletes-in-exports.md) | an export marks an erased line, and writes no early delete |
 
 ## Control
 
@@ -44,6 +53,14 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [second-move](second-move.md) | the source row store plays the list copy |
 | [one-data-center](one-data-center.md) | a west joins by a restart and a refill |
 | [abandoned-side](abandoned-side.md) | a side that is gone gets a lineage that no data has |
+| [zones](zones.md) | roles, log seats and row teams obey zones |
+| [cluster-version](cluster-version.md) | one recorded version replaces the checks of peers' releases |
+| [first-cut-of-an-era](first-cut-of-an-era.md) | the first cut after a restart of control is bounded, while writes go on |
+| [held-events](held-events.md) | `abandon` holds events back to keep their order |
+| [islands](islands.md) | why an abandoned side or two replaced machines cannot be stopped |
+| [trusting-the-list-copy](trusting-the-list-copy.md) | what a rollback may free, and `--trust-list` |
+| [limits-of-verification](limits-of-verification.md) | three things that no system can check, and the daily verification |
+| [tied-views](tied-views.md) | a tie bars one view of one shard |
 
 ## The stores
 
@@ -73,6 +90,9 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [move-without-idle-cores](move-without-idle-cores.md) | where the full move's 200 s went, and six changes |
 | [relays-derive](relays-derive.md) | relays derive changes for a busy log |
 | [one-core-machines](one-core-machines.md) | what did not fit one core and 4 GiB |
+| [list-overflow](list-overflow.md) | a full list store overflows onto its disk |
+| [keyed-views](keyed-views.md) | views are keyed with a secret, and rebuilt while they serve |
+| [old-totals-and-old-tops](old-totals-and-old-tops.md) | old copies are replayed when they are opened, and old chains reload |
 
 ## Reads and the network
 
@@ -110,13 +130,17 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [hubs](hubs.md) | hubs batch the gateways' calls, and store nodes take turns at the log |
 | [one-page-for-two-data-centers](one-page-for-two-data-centers.md) | the dashboard reaches the other side through its gateway |
 | [typescript-client](typescript-client.md) | a package of its own, with no dependency |
+| [home-eras](home-eras.md) | a session names the eras of its positions' homes |
+| [loss-reports](loss-reports.md) | the 409 itself goes to the batcher |
+| [refresh-clocks](refresh-clocks.md) | doubt between clocks counts as time behind |
 
 ## Checking and measuring
 
 | entry | decision |
 | --- | --- |
 | [roofline](roofline.md) | the limits of a page, a write and an event, beside what they cost |
-| [fault-scripts-in-ci](fault-scripts-in-ci.md) | CI runs a share of the fixed bugs' scripts, chosen by the day |
+| [fault-scripts-in-ci](fault-scripts-in-ci.md) | CI runs a fixed set of scripts, chosen by harm |
+| [busy-hosts](busy-hosts.md) | bench takes cores from local processes, as busy hosts do |
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
 | [history-checker](history-checker.md) | judging the promises from what clients saw |
 | [review](review.md) | the code, read against what it relies on |

@@ -1,5 +1,6 @@
 package feedshift.harness;
 
+import java.time.Duration;
 import feedshift.harness.busy.BusyOptions;
 import feedshift.harness.busy.BusyRun;
 import java.nio.file.Files;
@@ -119,7 +120,7 @@ public final class BenchCommand implements Callable<Integer> {
                 plan.seed(),
                 Objects.requireNonNull(spec).commandLine().getParseResult());
         return onNewCluster(
-            plan, progress, (cluster, gb) -> run.execute(cluster, gb == 0 ? WIDE_CLUSTER_GB : gb));
+            plan, progress, (cluster, gb) -> run.execute(cluster, gb == 0 ? WIDE_CLUSTER_GB : gb, Duration.ofSeconds(plan.warmUpS()), () -> hasTraffic(cluster.clusterFile(), plan)));
       }
       return print(
           clusterFile != null
@@ -170,7 +171,7 @@ public final class BenchCommand implements Callable<Integer> {
               rig,
               team,
               plan,
-              stateFile != null ? stateFile : clusterFile.resolveSibling("bench-state.json"));
+              stateFileOf(clusterFile));
       if (round != null) {
         run.expectRound(round);
       }
@@ -191,6 +192,15 @@ public final class BenchCommand implements Callable<Integer> {
         return run.execute();
       }
     }
+  }
+
+  private Path stateFileOf(Path clusterFile) {
+    return stateFile != null ? stateFile : clusterFile.resolveSibling("bench-state.json");
+  }
+
+  /** The leading generator records its round just before it begins. */
+  private boolean hasTraffic(Path clusterFile, Plan plan) {
+    return !RunState.read(stateFileOf(clusterFile), ClusterFile.read(clusterFile), plan).rounds().isEmpty();
   }
 
   private String launcher() {

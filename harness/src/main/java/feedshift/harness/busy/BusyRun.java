@@ -1,5 +1,8 @@
 package feedshift.harness.busy;
 
+import feedshift.harness.Threads;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import feedshift.harness.ClusterFile;
 import feedshift.harness.LocalCluster;
 import feedshift.harness.Processes;
@@ -27,6 +30,7 @@ import picocli.CommandLine.ParseResult;
  * away, and each load generator is a {@code bench} of its own.
  */
 public final class BusyRun {
+  private static final Duration POLL = Duration.ofMillis(200);
   private static final Set<String> OWN_OPTIONS =
       Set.of(BusyOptions.STARVE, BusyOptions.TRACE, "--memory-gb", "--out");
 
@@ -43,17 +47,18 @@ public final class BusyRun {
   }
 
   /** Returns the exit code of the first generator, which has printed the result. */
-  public int execute(LocalCluster cluster, long memoryGb) {
+  public int execute(LocalCluster cluster, long memoryGb, Duration warmUp, BooleanSupplier hasTraffic) {
     Runtime.getRuntime().addShutdownHook(new Thread(this::endGenerators));
     WideCluster.write(cluster.clusterFile());
     cluster.up(List.of("--memory-gb", Long.toString(memoryGb)));
     try {
-      Process loader = start(bench(cluster, "--load-only").redirectOutput(Redirect.DISCARD));
-      if (loader.onExit().join().exitValue() != 0) {
-        return loader.exitValue();
-      }
       Map<Machine, ProcessHandle> processes = nodesOf(cluster);
       Process first = startGenerators(cluster, processes);
+      while (first.isAlive() && !hasTraffic.getAsBoolean()) {
+        Threads.sleep(POLL);
+      }
+      // Cold code on a starved machine is another question, so the warm-up begins in peace.
+      Threads.sleep(first.isAlive() ? warmUp.dividedBy(2) : Duration.ZERO);
       pauseUntilItEnds(first, processes);
       return first.exitValue();
     } finally {
@@ -88,7 +93,6 @@ public final class BusyRun {
       ProcessBuilder part =
           bench(
               cluster,
-              "--round=1",
               "--coordinator=" + coordinator,
               "--part=" + parts.size() + "/" + loads.size(),
               "--dc=" + machine.dc());

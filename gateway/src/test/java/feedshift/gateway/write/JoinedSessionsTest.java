@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.DcState;
 import feedshift.core.api.Eras;
 import feedshift.core.config.Dc;
+import feedshift.core.feed.FeedKey;
 import feedshift.gateway.Fixtures;
 import feedshift.gateway.SimulatedGateway;
 import feedshift.gateway.SimulatedGateway.Reply;
 import feedshift.gateway.node.Session;
+import feedshift.gateway.token.Coverage;
+import feedshift.gateway.token.Cursor;
 import feedshift.gateway.token.EraStamps;
 import feedshift.gateway.token.TokenFormat;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Sessions that are joined in one header, and a batcher's chains of them. */
@@ -39,6 +43,21 @@ class JoinedSessionsTest {
     Reply read = api.getBeforeCut("/v1/users/2/posts");
     assertThat(read.ids()).containsExactly("2");
     assertThat(sessionOf(read)).doesNotContain(".");
+  }
+
+  /** A refresh's {@code next} holds the session of its page, which may be in two parts. */
+  @Test
+  void soDoesAPageWhoseCursorHoldsJoinedSessions() {
+    String here = sessionOf(api.write(checkin(1, 1)));
+    api.cluster.show();
+    FeedKey place = new FeedKey(Fixtures.TIME + 9, 0, 0);
+    UnaryOperator<String> pageAfter =
+        other ->
+            "/v1/users/1/posts?cursor="
+                + new Cursor(place, new Coverage(place), here + "." + other).encode();
+
+    assertThat(api.get(pageAfter.apply(here)).ids()).containsExactly("1");
+    assertThat(api.get(pageAfter.apply(unmirroredWrite())).status()).isEqualTo(503);
   }
 
   /** These are the marks of the actors 0, 51, 2^63 - 1 and 2^62, as both clients write them. */

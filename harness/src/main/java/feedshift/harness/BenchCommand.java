@@ -1,10 +1,10 @@
 package feedshift.harness;
 
-import java.time.Duration;
 import feedshift.harness.busy.BusyOptions;
 import feedshift.harness.busy.BusyRun;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -120,7 +120,14 @@ public final class BenchCommand implements Callable<Integer> {
                 plan.seed(),
                 Objects.requireNonNull(spec).commandLine().getParseResult());
         return onNewCluster(
-            plan, progress, (cluster, gb) -> run.execute(cluster, gb == 0 ? WIDE_CLUSTER_GB : gb, Duration.ofSeconds(plan.warmUpS()), () -> hasTraffic(cluster.clusterFile(), plan)));
+            plan,
+            progress,
+            (cluster, gb) ->
+                run.execute(
+                    cluster,
+                    gb == 0 ? WIDE_CLUSTER_GB : gb,
+                    Duration.ofSeconds(plan.warmUpS()),
+                    () -> hasTraffic(cluster.clusterFile(), plan)));
       }
       return print(
           clusterFile != null
@@ -166,12 +173,7 @@ public final class BenchCommand implements Callable<Integer> {
     ClusterFile cluster = ClusterFile.read(clusterFile);
     try (Team team = teamOptions.meet(cluster, progress);
         Rig rig = new Rig(cluster, progress)) {
-      Run run =
-          new Run(
-              rig,
-              team,
-              plan,
-              stateFileOf(clusterFile));
+      Run run = new Run(rig, team, plan, stateFileOf(clusterFile));
       if (round != null) {
         run.expectRound(round);
       }
@@ -200,7 +202,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   /** The leading generator records its round just before it begins. */
   private boolean hasTraffic(Path clusterFile, Plan plan) {
-    return !RunState.read(stateFileOf(clusterFile), ClusterFile.read(clusterFile), plan).rounds().isEmpty();
+    return !RunState.read(stateFileOf(clusterFile), ClusterFile.read(clusterFile), plan)
+        .rounds()
+        .isEmpty();
   }
 
   private String launcher() {

@@ -1,17 +1,16 @@
 package feedshift.harness.busy;
 
-import feedshift.harness.Threads;
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import feedshift.harness.ClusterFile;
 import feedshift.harness.LocalCluster;
 import feedshift.harness.Processes;
 import feedshift.harness.RunFailed;
 import feedshift.harness.Signals;
+import feedshift.harness.Threads;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParseResult;
 
@@ -47,7 +47,8 @@ public final class BusyRun {
   }
 
   /** Returns the exit code of the first generator, which has printed the result. */
-  public int execute(LocalCluster cluster, long memoryGb, Duration warmUp, BooleanSupplier hasTraffic) {
+  public int execute(
+      LocalCluster cluster, long memoryGb, Duration warmUp, BooleanSupplier hasTraffic) {
     Runtime.getRuntime().addShutdownHook(new Thread(this::endGenerators));
     WideCluster.write(cluster.clusterFile());
     cluster.up(List.of("--memory-gb", Long.toString(memoryGb)));

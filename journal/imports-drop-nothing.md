@@ -56,6 +56,7 @@ They go to 256 temporary files by hash, at 45 bytes an event, and each file is s
 ## Redis and pandas
 
 The copy now scans every key. It stops at a set, hash, list or stream that the script does not know, and at an unknown field. It only counts other strings, since most databases have a cache or sessions, unless it found no row at all.
+My first version took a key's ids from all its digits. A review by a model saw that `v2:following:7` would then give user 2's follows, so the shapes name their ids.
 
 The relay halves a refused request until the culprits are alone, and moves those to a hash with the reason. They keep their stream ids, so a later try makes the same events. `end` fails while any is left, which keeps a line in a log from being the only sign.
 A refusal that names no event, such as a wrong token's, still stops the relay. Setting those aside would empty the outbox.

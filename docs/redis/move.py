@@ -24,7 +24,8 @@ import redis
 
 Event = dict[str, object]
 
-KINDS = {"following": r"following:\d+", "likes": r"likes:\d+:\d+", "post": r"post:\d+:\d+"}
+# The shape of each kind's keys. Its named groups give the ids.
+KINDS = {"following": r"following:(?P<user>\d+)", "likes": r"likes:(?P<user>\d+):(?P<post>\d+)", "post": r"post:(?P<user>\d+):(?P<post>\d+)"}
 
 # The keys that hold no rows, such as r"following:\d+:requests" or r"feed:\d+". The copy stops at any other key but a string.
 OTHER_KEYS: list[str] = []
@@ -87,15 +88,19 @@ def event(key: str, member: str, verb: str, fields: dict[str, str], id: int, mil
     kind = kind_of(key)
     if kind is None or (kind == "post") == (verb in ("add", "remove")):
         raise ValueError(f"{verb} of such a key is unknown: fit KINDS to it if it holds rows, or else OTHER_KEYS")
-    user, *rest = re.findall(r"\d+", key)
+    found = re.fullmatch(KINDS[kind], key)
+    ids = found.groupdict() if found else {}
+    if not ids.get("user") or (kind != "following" and not ids.get("post")):
+        raise ValueError(f"the shape of {kind} in KINDS must name its ids, as in (?P<user>...) and (?P<post>...)")
+    user = ids["user"]
     stamp = {"id": str(id), "time": millis}
     if kind == "following":
         return {**stamp, "type": "follow" if verb == "add" else "unfollow", "actor": user, "user": member}
-    post = {"author": user, "id": rest[0]}
+    post = {"author": user, "id": ids["post"]}
     if kind == "likes":
         return {**stamp, "type": "like" if verb == "add" else "unlike", "actor": member, "post": post}
     if verb == "create":
-        return {"id": rest[0], "actor": user, **post_fields(fields)}
+        return {"id": ids["post"], "actor": user, **post_fields(fields)}
     text = {"text": fields["text"]} if verb == "edit" else {}
     return {**stamp, "type": verb, "actor": user, "post": post, **text}
 

@@ -33,8 +33,13 @@ def body(bin, control):
             d.redis(command % key)
             checks["the copy names " + key] = names(key)
             d.redis("DEL " + key)
+        d.redis("SADD v2:following:7 8")
+        d.fit_move(r'KINDS["following"] = r"v2:following:\d+"')
+        checks["a shape must say which digits are the user"] = names("(?P<user>")
+        d.fit_move(r'KINDS["following"] = r"v2:following:(?P<user>\d+)"')
         d.run(*d.importing, "-", input=d.run(*d.move, "copy").stdout)
         checks["the fitted copy keeps the caption"] = d.read("/v1/users/1/posts/1?viewer=1").get("text") == "Best dosa"
+        checks["and the follow"] = d.read("/v1/users/7/follows/8") == {"follows": True}
         return verdict(checks)
 
 

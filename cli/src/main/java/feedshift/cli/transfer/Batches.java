@@ -8,6 +8,10 @@ interface Batches {
   /** The next batch, which is empty at the end. */
   List<InputEvent> next() throws IOException;
 
-  /** Ends the input early, so that {@link #next} waits for no pipe any more. Thread-safe. */
-  default void stop() {}
+  /**
+   * Ends the input early, so that {@link #next} waits for no pipe any more. Thread-safe.
+   *
+   * @param drains whether to take what a pipe's writer has written so far
+   */
+  default void stop(boolean drains) {}
 }

@@ -44,8 +44,8 @@ final class CheckedBatches implements Batches, Closeable {
   }
 
   @Override
-  public void stop() {
-    input.stop();
+  public void stop(boolean drains) {
+    input.stop(drains);
   }
 
   private List<InputEvent> nextOthers() throws IOException {
@@ -62,7 +62,12 @@ final class CheckedBatches implements Batches, Closeable {
   }
 
   private String outcome() {
-    return hasPassedAny ? "Only the events before the export are saved" : "Nothing is saved";
+    if (!hasPassedAny) {
+      return "Nothing is saved";
+    }
+    return held.count() > 0
+        ? "Only the events before the export are saved"
+        : "The events that were there are saved";
   }
 
   @Override

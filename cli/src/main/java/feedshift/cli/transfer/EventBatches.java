@@ -100,13 +100,13 @@ final class EventBatches implements Batches, Closeable {
     return batch;
   }
 
-  /** All that was written to an open pipe is still given out, since nothing else may have it. */
+  /** All that was read from an open pipe is still given out, since nothing else may have it. */
   @Override
-  public void stop() {
+  public void stop(boolean drains) {
     isStopped = true;
     InputFile file = latest;
     if (file != null) {
-      file.end();
+      file.end(drains);
     }
   }
 
@@ -177,7 +177,7 @@ final class EventBatches implements Batches, Closeable {
     InputFile in = new InputFile(path);
     latest = in;
     if (isStopped) {
-      in.end();
+      in.end(false);
     }
     GzipDamage damage = areSent ? in.findDamage() : null;
     RoundedIds ids = new RoundedIds(idsAreExact);

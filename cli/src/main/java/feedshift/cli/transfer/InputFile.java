@@ -61,10 +61,10 @@ final class InputFile implements Closeable {
     return !(source instanceof Pipe pipe) || pipe.isReadyBy(deadlineNanos);
   }
 
-  /** Ends a pipe after what it holds now. Thread-safe. */
-  void end() {
+  /** See {@link Pipe#end}. A regular file goes on. */
+  void end(boolean drains) {
     if (source instanceof Pipe pipe) {
-      pipe.end();
+      pipe.end(drains);
     }
   }
 

@@ -52,13 +52,16 @@ final class Pipe extends InputStream {
   }
 
   /**
-   * Ends the input after what its writer has written so far. A later write fails, which tells the
-   * writer that it was not taken. Thread-safe.
+   * Ends the input. A later write fails, which tells the writer that it was not taken. Thread-safe.
+   *
+   * @param drains whether to take what the writer has written so far
    */
-  void end() {
-    room.release(CHUNKS_IN_GRACE);
+  void end(boolean drains) {
     try {
-      pump.join(GRACE);
+      if (drains) {
+        room.release(CHUNKS_IN_GRACE);
+        pump.join(GRACE);
+      }
       close();
       pump.join(GRACE);
     } catch (IOException e) {

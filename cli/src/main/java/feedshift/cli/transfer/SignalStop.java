@@ -46,7 +46,7 @@ final class SignalStop {
   /** Without a failure the exit code stays the signal's, since the input may have had more. */
   private void onSignal() {
     try {
-      input.stop();
+      input.stop(true);
       done.await();
     } catch (InterruptedException e) {
       failure = e;

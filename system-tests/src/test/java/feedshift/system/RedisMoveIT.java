@@ -98,7 +98,8 @@ class RedisMoveIT {
     start(Step.RELAY); // as when a supervisor takes the first for dead
     Shell.run(command(Step.COPY)).succeeded();
     Shell.run(command(Step.BEGIN)).succeeded();
-    assertThat(Shell.run(command(Step.COPY)).succeeded().out()).startsWith("0 saved");
+    assertThat(Shell.run(command(Step.COPY)).succeeded().out())
+        .matches("([\\d,]+) valid events\n0 saved, \\1 duplicates\n");
     Shell.run(command(Step.END)).succeeded();
     Shell.run(command(Step.BEGIN)).succeeded();
     Shell.run(command(Step.COPY)).failed(1, "only between begin and end");

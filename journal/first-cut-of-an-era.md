@@ -30,7 +30,7 @@ A lost cut cannot have taken more than some replica had told control of. So that
 - The first cut with new events takes the most that any replica of each partition had offered, and at most 2,500 events more. It stays whole. The next cut takes the rest, which nobody has seen, and goes abroad in parts.
 
 All three replicas are asked because the log's leaders hand over again and again while they cannot reach control. That also settles a paused, deposed leader, which would report too little.
-A replica that has just started counts its whole log as offered. If one of the three stays silent for three seconds, control takes all that the other two have saved. Both make the cut larger, and never too small.
+A replica that has just started counts its whole log as offered. If one of the three stays silent for three seconds after the others have answered, control takes all that the other two have saved. Both make the cut larger, and never too small.
 
 The ledger knows that a cut is the first since a restart, so a leader that takes over in between asks again. A data center that is alone skips all this, since nobody follows its cuts one by one.
 

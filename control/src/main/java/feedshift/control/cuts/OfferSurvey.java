@@ -1,5 +1,6 @@
 package feedshift.control.cuts;
 
+import java.util.BitSet;
 import feedshift.control.ledger.PeerApi.HomeCut;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Saved;
@@ -38,7 +39,9 @@ public final class OfferSurvey {
   /** For each partition, the answers by seat. */
   private final List<Map<Integer, Saved>> answers;
 
-  private boolean isPatient = true;
+  /** The partitions whose third replica has been awaited for long enough. */
+  private final BitSet givenUp = new BitSet();
+
   private boolean isOver;
 
   /** {@code onDone} gets positions that are committed, and that hold every earlier cut. */
@@ -57,12 +60,6 @@ public final class OfferSurvey {
         ask(partition, seat);
       }
     }
-    loop.schedule(
-        PATIENCE,
-        () -> {
-          isPatient = false;
-          endIfAnswered();
-        });
   }
 
   public void stop() {
@@ -80,9 +77,17 @@ public final class OfferSurvey {
         TIMEOUT,
         saved -> {
           answers.get(partition).put(seat, saved);
+          if (hasMajority(partition)) {
+            loop.schedule(PATIENCE, () -> giveUp(partition));
+          }
           endIfAnswered();
         },
         _ -> loop.schedule(RETRY, () -> ask(partition, seat)));
+  }
+
+  private void giveUp(int partition) {
+    givenUp.set(partition);
+    endIfAnswered();
   }
 
   private void endIfAnswered() {
@@ -96,8 +101,11 @@ public final class OfferSurvey {
   private boolean isAnswered(int partition) {
     long withheld = most(partition, Saved::homePosition) - most(partition, Saved::offered);
     return hasAllAnswers(partition)
-        || (answers.get(partition).size() > seatsOf(partition) / 2
-            && (!isPatient || withheld <= FEW_EVENTS));
+        || (hasMajority(partition) && (givenUp.get(partition) || withheld <= FEW_EVENTS));
+  }
+
+  private boolean hasMajority(int partition) {
+    return answers.get(partition).size() > seatsOf(partition) / 2;
   }
 
   /** A silent replica may have offered all that is saved, of which any majority knows. */

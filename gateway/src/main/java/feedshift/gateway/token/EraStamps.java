@@ -1,5 +1,6 @@
 package feedshift.gateway.token;
 
+import java.util.function.Supplier;
 import feedshift.core.api.Eras;
 import feedshift.core.config.Dc;
 import feedshift.runtime.ByteReader;
@@ -80,10 +81,10 @@ public final class EraStamps {
   }
 
   /** Whether any of a home's positions is known to be lost. All other streams have 0. */
-  public boolean showLoss(Dc home, long[] positions, Function<Dc, @Nullable Eras> erasOf) {
+  public boolean showLoss(Dc home, Supplier<long[]> positions, Function<Dc, @Nullable Eras> erasOf) {
     long stamp = of(home);
     Eras eras = stamp == NONE ? null : erasOf.apply(holder(stamp));
-    return eras != null && eras.haveLost(stamp / 2, positions);
+    return eras != null && stamp / 2 < eras.newest() && eras.haveLost(stamp / 2, positions.get());
   }
 
   /** Names the earliest era that will do, so that disks from before a later one spoil nothing. */

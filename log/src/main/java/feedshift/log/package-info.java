@@ -8,7 +8,8 @@
  *       {@code IdentityIndex} and write a {@code LogEntry}. Appends that may repeat an old event
  *       first pass the {@code ColdLookups}, and mirrored events the {@code MirrorLookups}. {@code
  *       AppendPause} spaces entries.
- *   <li>Cuts: the {@code ControlLink} reports the positions that control makes them from. The {@code OfferedPosition} bounds what it has let control take.
+ *   <li>Cuts: the {@code ControlLink} reports the positions that control makes them from. The
+ *       {@code OfferedPosition} bounds what it has let control take.
  *   <li>Reading: the {@code RangeService} serves stores, exports and the other side's mirror, and
  *       the {@code OwnWritesService} serves gateways. The {@code LogReader} finds the entries.
  *       After a start, the {@code CopyCheck} has the stores compare their copies with the log.

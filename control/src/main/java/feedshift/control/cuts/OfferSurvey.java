@@ -1,6 +1,5 @@
 package feedshift.control.cuts;
 
-import java.util.BitSet;
 import feedshift.control.ledger.PeerApi.HomeCut;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Saved;
@@ -8,6 +7,7 @@ import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.runtime.Loop;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package feedshift.gateway.token;
 
-import java.util.function.Supplier;
 import feedshift.core.api.Eras;
 import feedshift.core.config.Dc;
 import feedshift.runtime.ByteReader;
@@ -8,6 +7,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,8 @@ public final class EraStamps {
   }
 
   /** Whether any of a home's positions is known to be lost. All other streams have 0. */
-  public boolean showLoss(Dc home, Supplier<long[]> positions, Function<Dc, @Nullable Eras> erasOf) {
+  public boolean showLoss(
+      Dc home, Supplier<long[]> positions, Function<Dc, @Nullable Eras> erasOf) {
     long stamp = of(home);
     Eras eras = stamp == NONE ? null : erasOf.apply(holder(stamp));
     return eras != null && stamp / 2 < eras.newest() && eras.haveLost(stamp / 2, positions.get());

@@ -5,10 +5,12 @@ import feedshift.harness.LocalCluster;
 import feedshift.harness.Processes;
 import feedshift.harness.RunFailed;
 import feedshift.harness.Signals;
+import feedshift.harness.Threads;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParseResult;
 
@@ -27,6 +30,7 @@ import picocli.CommandLine.ParseResult;
  * away, and each load generator is a {@code bench} of its own.
  */
 public final class BusyRun {
+  private static final Duration POLL = Duration.ofMillis(200);
   private static final Set<String> OWN_OPTIONS =
       Set.of(BusyOptions.STARVE, BusyOptions.TRACE, "--memory-gb", "--out");
 
@@ -43,17 +47,19 @@ public final class BusyRun {
   }
 
   /** Returns the exit code of the first generator, which has printed the result. */
-  public int execute(LocalCluster cluster, long memoryGb) {
+  public int execute(
+      LocalCluster cluster, long memoryGb, Duration warmUp, BooleanSupplier hasTraffic) {
     Runtime.getRuntime().addShutdownHook(new Thread(this::endGenerators));
     WideCluster.write(cluster.clusterFile());
     cluster.up(List.of("--memory-gb", Long.toString(memoryGb)));
     try {
-      Process loader = start(bench(cluster, "--load-only").redirectOutput(Redirect.DISCARD));
-      if (loader.onExit().join().exitValue() != 0) {
-        return loader.exitValue();
-      }
       Map<Machine, ProcessHandle> processes = nodesOf(cluster);
       Process first = startGenerators(cluster, processes);
+      while (first.isAlive() && !hasTraffic.getAsBoolean()) {
+        Threads.sleep(POLL);
+      }
+      // Cold code on a starved machine is another question, so the warm-up begins in peace.
+      Threads.sleep(first.isAlive() ? warmUp.dividedBy(2) : Duration.ZERO);
       pauseUntilItEnds(first, processes);
       return first.exitValue();
     } finally {
@@ -88,7 +94,6 @@ public final class BusyRun {
       ProcessBuilder part =
           bench(
               cluster,
-              "--round=1",
               "--coordinator=" + coordinator,
               "--part=" + parts.size() + "/" + loads.size(),
               "--dc=" + machine.dc());

@@ -51,3 +51,8 @@ I also expected the log's leader alone to know what it had offered. But with all
 ## Tests
 
 `FirstCutTest` has old disks and a plain outage in the simulation, and `CutPlannerTest` the rule itself. Beside the two scripts above, `restart_of_control_stalls_the_other_side` has the outage on real processes.
+
+## An open bug that this brought
+
+The survey calls the log replicas directly. Release 0.9.3's leader never called the log for a cut, and got its reports through the followers if need be. So a leader that cannot call the log before its first cut now stops that side's reads until the route returns.
+An independent test showed it on real processes in two runs of two, where 0.9.3 answered all 278 reads. The survey should go through the followers too, or such a leader should hand over.

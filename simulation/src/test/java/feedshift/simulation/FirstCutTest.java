@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import feedshift.simhost.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,6 +80,24 @@ class FirstCutTest {
     world.resume(logs[0]);
 
     assertThat(stepsForTheWest()).containsExactly((long) EVENTS);
+  }
+
+  /** This bug is open. See journal/first-cut-of-an-era.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
+  void aLeaderThatCannotCallTheLogAfterARestartStopsNoRead() {
+    long id = 0;
+    for (int cutOff : control) {
+      cluster.kill(control);
+      world.partition(new int[] {cutOff}, logs);
+      cluster.start(control);
+      world.runFor(Duration.ofSeconds(5));
+      app.save(EAST, app.photo(Scenario.AUTHOR, id++));
+      world.runFor(Duration.ofSeconds(10));
+      Http.Reply reply = app.once(EAST, App.read(Scenario.OF_AUTHOR + "/posts"));
+      KnownIssue.unless(reply.status() == 200, "the read gets " + reply.text());
+      world.heal();
+    }
   }
 
   private void saveTheEvents() {

@@ -1,13 +1,12 @@
 package feedshift.simulation;
 
-import feedshift.simhost.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.control.ledger.PeerApi;
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * After a restart of control, the other side gets in one cut all that readers may have seen, and

@@ -28,7 +28,8 @@ Every exported line has marks, and gzip has its magic number. So those wait, and
 A batch from a pipe leaves 200 ms after its first event. My first idea was to look for idle input between events. That fails for a writer with a block buffer, which stops in the middle of a line, while whole lines before it wait.
 So `EventReader` can pause at any byte, and a seeded test cuts its input everywhere. Handing each event from a reading thread to the batching one would also work, but costs a hand-over for each event where `Pipe` has one for 64 KiB.
 
-At a signal, the import reads on for half a second, because the writer often got the same signal and still flushes. It then closes the pipe, so that a further write fails and is not lost quietly. Only a write between the last read and the close can be.
+At a signal, the import reads on for half a second, because the writer often got the same signal and still flushes. It then closes the pipe, so that a further write fails and is not lost quietly. A write between the last read and the close still is, since no program can drain and close a pipe in one step.
+I had expected that to cost one line at most. An independent test, by a model, signalled only the import while its writer went on, and lost 1 to 50 lines, or 688 with a paused gateway. The guide therefore says to end the writer first.
 The exit code stays 143 even if all that was read is saved. With 0, `producer | feedshift import - && mark-done` would mark an unfinished job.
 
 A wrong guess: I thought that a failed request would end the import by itself. It did so only at the next batch, which a quiet pipe never gives. A failure now ends the input too.

@@ -3,7 +3,26 @@
 One entry for each design decision: the problem, the options, what was measured and what went wrong. An
 entry's figures are those of its time. The [docs](../docs/architecture.md) describe the present.
 
-[bugs](bugs) has a file for each bug that was found after release 0.4.0, and [runs-of-0.5.0](runs-of-0.5.0.md) what their fixes cost.
+## The decisions that hold today
+
+Read these first. Most other entries refine one of them.
+
+1. **Every answer is computed at one cut of the log,** and a cutover is only a cut with a higher epoch: [cuts-and-epochs](cuts-and-epochs.md).
+2. **A partition's leader decides what is a repeat,** before the event enters the log: [identities-at-the-leader](identities-at-the-leader.md).
+3. **A restarted replica does not trust its disk** until its peers have answered, since that disk may be an old copy: [restart-rule](restart-rule.md).
+4. **Data names the history that it belongs to.** A data center whose data is short or foreign stops, and the other refills it: [lineage-and-refill](lineage-and-refill.md), [refill-begins-at-its-source](refill-begins-at-its-source.md).
+5. **A move replays the log on every replica,** while a repair copies a sibling's files: [replay-or-ship](replay-or-ship.md).
+6. **Row copies serve only once they are verified and tried.** They are compared at one cut and carry real reads as shadows, and each shard is verified again every day: [shadow-reads](shadow-reads.md), [limits-of-verification](limits-of-verification.md).
+7. **No event is heavy.** Past a budget, a feed refers to an author's posts and does not copy them: [references](references.md).
+8. **Gateways keep an exact copy of the newest posts,** so most pages need no gather: [hot-set](hot-set.md), [read-path](read-path.md).
+9. **All sources of work share one measure of the stores' time,** and bulk writes give way first: [flow-control](flow-control.md).
+10. **Deleted texts are erased in place,** and only the holder of a key that is on no disk may do so in an archive: [erasure](erasure.md), [archive-owner-key](archive-owner-key.md).
+11. **One recorded cluster version** says when new formats and calls may be used: [cluster-version](cluster-version.md).
+12. **The real code runs as whole clusters on one seeded thread,** and a checker judges it by what clients saw: [simulation](simulation.md), [history-checker](history-checker.md).
+
+## Bugs
+
+The [index of bugs](bugs/README.md) lists, by topic, each bug that was found after release 0.4.0, and [runs-of-0.5.0](runs-of-0.5.0.md) says what the first fixes cost.
 [bugs-of-0.9.1](bugs-of-0.9.1.md), [bugs-of-0.9.2](bugs-of-0.9.2.md) and [bugs-of-0.9.3](bugs-of-0.9.3.md) say which bugs those releases fix, and which they leave.
 
 ## The log

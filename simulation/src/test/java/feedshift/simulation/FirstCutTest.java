@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.control.ledger.PeerApi;
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * After a restart of control, the other side gets in one cut all that readers may have seen, and
@@ -78,6 +80,24 @@ class FirstCutTest {
     world.resume(logs[0]);
 
     assertThat(stepsForTheWest()).containsExactly((long) EVENTS);
+  }
+
+  /** This bug is open. See journal/first-cut-of-an-era.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
+  void aLeaderThatCannotCallTheLogAfterARestartStopsNoRead() {
+    long id = 0;
+    for (int cutOff : control) {
+      cluster.kill(control);
+      world.partition(new int[] {cutOff}, logs);
+      cluster.start(control);
+      world.runFor(Duration.ofSeconds(5));
+      app.save(EAST, app.photo(Scenario.AUTHOR, id++));
+      world.runFor(Duration.ofSeconds(10));
+      Http.Reply reply = app.once(EAST, App.read(Scenario.OF_AUTHOR + "/posts"));
+      KnownIssue.unless(reply.status() == 200, "the read gets " + reply.text());
+      world.heal();
+    }
   }
 
   private void saveTheEvents() {

@@ -306,7 +306,7 @@ What followed from these verdicts:
 
 ## Release 0.10.0
 
-A model that wrote none of them read every line that was removed from a test or fault script since d4d8c244, and what took its place. Cases that were only added are not listed.
+A model that wrote none of them read every line that was removed from a test or fault script between d4d8c244 and 4ef72c62, and what took its place. Cases that were only added are not listed.
 
 ### Looser at first, and made strict again
 
@@ -339,7 +339,7 @@ A model that wrote none of them read every line that was removed from a test or 
 
 These ran a program older than 0.9.3 beside the current one. The handshake now refuses that, which `OlderPeersTest` requires.
 
-- `OutdatedStoresTest` and `RefillMarkTest`, and cases of `SeatMovesTest`, `ArbiterTest`, `ShortTextsTest`, `ViewScenariosTest`, `ChosenIdsTest` and `ErasedPastTest`.
+- `OutdatedStoresTest` and `RefillMarkTest`, and cases of `SeatMovesTest`, `ArbiterTest`, `ShortTextsTest`, `ViewScenariosTest`, `ChosenIdsTest`, `ErasedPastTest` and `SessionHistoryTest`.
 - `UpgradeIT`'s ten rolling upgrades. It has one from 0.9.3 under traffic, and stopped ones from 0.2.0 and 0.9.0. So the folders of the other releases are opened only in `StoredClusterTest`, and not on real processes.
 - The rolling part of the scripts that begin on 0.8.0 to 0.9.1. They now stop all nodes or begin on 0.9.3, and so no longer judge reads during such an upgrade.
 
@@ -348,8 +348,8 @@ These ran a program older than 0.9.3 beside the current one. The handshake now r
 - The expected failures of `LostDisksTest`, `RemainsTest`, `StaleRefillTest`, `SessionErasTest`, `CutPlannerTest`, `MismatchTest`, `ChosenIdsTest`, `ChosenMarksTest`, `ErasureDeadlinesTest`, `ErasedPastTest`, `BatcherTokensTest` and one of `RefreshTest` became assertions.
 - The other expected failures keep their conditions, and now fail the build once they pass.
 - `PairingTest` lost an excuse, and the simulated operator no longer deletes damaged objects.
-- `DeployPlannerTest`, `BalancerTest`, `FillerTest`, `SlowShardTest`, `ImpliedDeletesTest` and the tests of the TypeScript batcher follow a changed interface.
-- `controls_old_disks_show_partitions_one_by_one` thaws its frozen node after 15 s, since the first cut now waits for it.
+- `DeployPlannerTest`, `BalancerTest`, `FillerTest`, `SlowShardTest`, `ImpliedDeletesTest`, `RedisMoveIT` and the tests of the TypeScript batcher follow a changed interface.
+- `controls_old_disks_show_partitions_one_by_one` thaws its frozen node after 15 s, since the first cut now waits for it. This reader did not run it on 0.9.3 in that form.
 
 ### The proofs
 

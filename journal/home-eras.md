@@ -22,7 +22,7 @@ An independent test by a model found the first two of these by reading, and the 
 | --- | --- |
 | A control node or hub of 0.9.3 names no era of the other side, and a gateway kept that 0 for good | A named era replaces 0. Meanwhile the gateway stamps with its own era, as before |
 | A gateway that reaches the log but not control stamped a duplicate's mirrored position with an old era, which gave a needless 409 | The log passes the era on with that position |
-| After a cold backup, every read was stamped with the era of the restart. The restore lost that era, so sessions got 409 in 4 of 7 restores although nothing had been written | A token names the earliest era that already had its positions |
+| After a cold backup, every read was stamped with the era of the restart. The restore lost that era, so sessions got 409 although all their events were there, in 88 reads of a run with eight restores | A token names the earliest era that already had its positions |
 
 ## Older tokens
 

@@ -21,6 +21,7 @@ We had called that unavoidable: a store with no byte left must refuse the event,
 Garbage does not count toward that mark, because it comes back within a second, and a fast writer makes several times the store's size in it.
 The limit is the node's memory budget again, which keeps addresses in 32 bits with the same alignment up to 16 GiB. It is also half of the free disk, since a replay sorts through scratch files.
 That half limits only what is accepted. At first it bound the allocator too, so a node whose disk had filled meanwhile could not rebuild what it had held.
+[An independent test](runs/second-check-of-0.10.0.md) showed that on real processes. The fix has a unit test, and that run was not repeated on it.
 
 A file is written with zeros before it is mapped, so a full disk fails that write and not a later store. The first version called `fallocate`, which not every file system has.
 

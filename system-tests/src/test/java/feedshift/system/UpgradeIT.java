@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -28,19 +27,18 @@ import tools.jackson.databind.node.ObjectNode;
 @Order(SharedCluster.FIRST)
 @Execution(ExecutionMode.CONCURRENT)
 class UpgradeIT {
-  private static final String RELEASE_0_9_3 = "6846099f";
-
   private static final String VERSION = System.getProperty("feedshift.version");
   private static final String ARCHIVE = "feedshift-" + VERSION + ".tar.gz";
   private static final Pattern COMMANDS = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
 
   @TempDir Path dir;
 
-  @Test
-  void theLastReleaseIsUpgradedNodeByNodeUnderTraffic()
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"0.9.3, 6846099f", "0.10.0, 9460e999"})
+  void aRecentReleaseIsUpgradedNodeByNodeUnderTraffic(String release, String commit)
       throws IOException, GeneralSecurityException {
-    try (Deployment cluster = new Deployment(dir, install(RELEASE_0_9_3))) {
-      assertAllRun(cluster, "0.9.3");
+    try (Deployment cluster = new Deployment(dir, install(commit))) {
+      assertAllRun(cluster, release);
       Town town = new Town();
       town.writeAndCheck(cluster.gateway());
       String oldSession = cluster.gateway().save(editedLongPosts()).session();
@@ -48,7 +46,7 @@ class UpgradeIT {
       cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
 
       try (SteadyApp app = new SteadyApp(cluster.gateways())) {
-        for (String step : steps("From 0.9.3, one node at a time")) {
+        for (String step : steps("From 0.9.3 or later, one node at a time")) {
           int savedBefore = app.saved();
           take(cluster, step);
           town.writeAndCheck(cluster.gateway());
@@ -61,7 +59,7 @@ class UpgradeIT {
       }
 
       assertIsUpgraded(cluster, town);
-      assertTheOldReleaseIsShutOut(cluster);
+      assertTheOldReleaseIsShutOut(cluster, commit);
     }
   }
 
@@ -99,7 +97,7 @@ class UpgradeIT {
     eventually(() ->
         assertThat(
                 admin.read("/v1/admin/migration").ok().at("/cluster_version/recorded").asString())
-            .isEqualTo("0.10.0"));
+            .isEqualTo(VERSION));
     town.writeAndCheck(cluster.gateway());
     // The row copies are those that the old release wrote, and the list copy is new.
     cluster.command("migrate", "verify", "--shards", "0", "--wait").succeeded();
@@ -110,11 +108,11 @@ class UpgradeIT {
   }
 
   /** An empty data folder has no label that would stop it. */
-  private void assertTheOldReleaseIsShutOut(Deployment cluster) throws IOException {
+  private void assertTheOldReleaseIsShutOut(Deployment cluster, String commit) throws IOException {
     cluster.kill("west4");
     Files.move(cluster.dataDir("west4"), dir.resolve("lost"));
     Files.delete(dir.resolve("opt/feedshift"));
-    Files.createSymbolicLink(dir.resolve("opt/feedshift"), build(RELEASE_0_9_3));
+    Files.createSymbolicLink(dir.resolve("opt/feedshift"), build(commit));
     cluster.start("west4");
     eventually(() -> assertThat(cluster.logs()).contains("west4 runs an older release"));
   }

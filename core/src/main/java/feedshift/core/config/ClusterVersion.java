@@ -14,12 +14,14 @@ public enum ClusterVersion {
   /** What a cluster has until it records another. No earlier release may run beside this one. */
   V0_9_3(2, "0.9.3"),
 
-  V0_10_0(3, "0.10.0");
+  V0_10_0(3, "0.10.0"),
+
+  V0_11_0(4, "0.11.0");
 
   public static final ClusterVersion OLDEST = V0_9_3;
 
   /** The version of this release. */
-  public static final ClusterVersion NEWEST = V0_10_0;
+  public static final ClusterVersion NEWEST = V0_11_0;
 
   private final int number;
   private final String release;

@@ -141,6 +141,14 @@ public final class SimWorld {
     backgroundDelayNanos = background.toNanos();
   }
 
+  /** Has a running node give up the paced task that makes the last of its next so many steps. */
+  public void starveIdleThread(int node, int steps) {
+    SimHost host = running.get(node);
+    if (host != null) {
+      host.starveAfter(steps);
+    }
+  }
+
   /** The node's running incarnation. If it is down, one starts with nothing on it. */
   public Host host(int node) {
     return simHost(node);

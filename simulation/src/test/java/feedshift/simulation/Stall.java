@@ -12,7 +12,7 @@ enum Stall {
   FULL_DISKS,
   /** The disks have less room than the log keeps in reserve, so no write fails. */
   NEARLY_FULL_DISKS,
-  /** The nodes run for a moment now and then. */
+  /** The nodes run for a moment now and then, and give up some of their paced tasks. */
   STARVED;
 
   private static final long UNLIMITED = 1L << 40;
@@ -46,6 +46,7 @@ enum Stall {
   private static void starve(SimWorld world, int node, AtomicBoolean isOver) {
     if (!isOver.get()) {
       world.pause(node);
+      world.starveIdleThread(node, 1 + (int) (world.nanoTime() / 1000 % 8));
       world.after(
           Duration.ofMillis(world.random().nextInt(300, 2000)),
           () -> {

@@ -18,18 +18,25 @@ public final class SharedMemoryFiles implements MachineMemory {
   private static final Path FOLDER = Path.of("/dev/shm");
   private static final int MOST_BYTES = 4096;
 
-  private final String prefix;
+  private final String cluster;
+  private final int node;
 
   /** The names leave out the data folder, so a start on any other folder takes the numbers too. */
   public SharedMemoryFiles(String cluster, int node) {
-    prefix = "feedshift-" + UUID.nameUUIDFromBytes(cluster.getBytes(UTF_8)) + "-" + node + "-";
+    this.cluster = cluster;
+    this.node = node;
+  }
+
+  static Path pathOf(String cluster, String name) {
+    return FOLDER.resolve(
+        "feedshift-" + UUID.nameUUIDFromBytes(cluster.getBytes(UTF_8)) + "-" + name);
   }
 
   @Override
   public void leave(String name, long[] numbers) {
     ByteBuffer bytes = ByteBuffer.allocate(numbers.length * Long.BYTES);
     bytes.asLongBuffer().put(numbers);
-    Path file = FOLDER.resolve(prefix + name);
+    Path file = pathOf(cluster, node + "-" + name);
     Io.run(() -> {
       // Anyone can write to the folder, so a file that is already there is not used.
       Files.deleteIfExists(file);
@@ -40,7 +47,7 @@ public final class SharedMemoryFiles implements MachineMemory {
 
   @Override
   public long[] take(String name) {
-    Path file = FOLDER.resolve(prefix + name);
+    Path file = pathOf(cluster, node + "-" + name);
     if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
       return new long[0];
     }

@@ -438,10 +438,6 @@ public final class ApplyBatch {
       if (manner.isReplay()) {
         copies.forEach(copy -> copy.replayedFrom(partition, changes.replica()));
       }
-      Throttle throttle = manner.throttle();
-      if (throttle != null && changes.pace() != null) {
-        throttle.note(changes.pace());
-      }
       Supplier<Boolean> keeper =
           () -> {
             checksums.add(partition, changes);

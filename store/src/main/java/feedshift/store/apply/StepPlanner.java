@@ -100,15 +100,15 @@ final class StepPlanner {
       long behind = newest.events() - Arrays.stream(first.positions).sum();
       return manner(false, log, host.workers(), liveBuilders(behind, group), null, scratch);
     }
-    boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
-    int builders =
-        !isRead && throttle.isHarmless()
-            ? Waves.onIdleMachine(group.size(), allThreads())
-            : Math.min(isRead ? threads() : allThreads(), group.size());
+    // The other copies carry a returning one's reads, so slowing it for their sake would not end.
+    boolean isReturning = serves(first, target) && Arrays.stream(first.positions).sum() > 0;
+    boolean isLostList =
+        node.role() == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target));
+    int builders = replayBuilders(group.size(), isReturning || isLostList, newest);
     if (node.role() == Role.LIST) {
       builders = Math.clamp(CacheBudget.sorting(host, true) / LEAST_BUILDER_BYTES, 1, builders);
     }
-    if (node.role() == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
+    if (isLostList) {
       // Reads fail until this is done, so it yields to nothing.
       return manner(true, log, host.workers(), builders, null, scratch);
     }
@@ -116,8 +116,6 @@ final class StepPlanner {
     ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : log;
     relays.prepareFor(target.events());
     relays.setMayDerive(throttle.isHarmless() && node.view() == null);
-    // The other copies carry a returning one's reads, so slowing it for their sake would not end.
-    boolean isReturning = serves(first, target) && Arrays.stream(first.positions).sum() > 0;
     Throttle pace =
         isReturning
             ? (first.replayRounds == 0 ? throttle.forReturningCopy() : null)
@@ -125,7 +123,17 @@ final class StepPlanner {
     if (pace != null) {
       log.repeatAt(pace::boundsForLog);
     }
-    return manner(true, source, host.background(), builders, pace, scratch);
+    Executor threads = pace == null ? host.background() : pace.threads();
+    return manner(true, source, threads, builders, pace, scratch);
+  }
+
+  private int replayBuilders(int shards, boolean isUrgent, Cut newest) {
+    if (throttle.isHarmless()) {
+      return Waves.onIdleMachine(shards, allThreads());
+    }
+    boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
+    int most = isRead ? threads() : allThreads();
+    return Math.min(shards, isUrgent ? most : Math.min(most, throttle.cores()));
   }
 
   private ApplyBatch.Manner manner(
@@ -153,7 +161,7 @@ final class StepPlanner {
 
   /** Later rounds chase live traffic, and might never catch it at a low pace. */
   private @Nullable Throttle throttleFor(int roundsDone) {
-    return roundsDone == 0 ? throttle : roundsDone == 1 ? throttle.atLeast(1) : null;
+    return roundsDone == 0 ? throttle : roundsDone == 1 ? throttle.withoutLimit() : null;
   }
 
   private int allThreads() {

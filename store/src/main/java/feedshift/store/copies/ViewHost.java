@@ -236,6 +236,21 @@ final class ViewHost implements Host {
   }
 
   @Override
+  public Executor idleThreads() {
+    return host.idleThreads();
+  }
+
+  @Override
+  public boolean isStarvedIdleThread() {
+    return host.isStarvedIdleThread();
+  }
+
+  @Override
+  public MemorySegment diskBoard() {
+    return host.diskBoard();
+  }
+
+  @Override
   public boolean isInBackground() {
     return host.isInBackground();
   }

@@ -3,7 +3,9 @@ package feedshift.harness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -13,7 +15,11 @@ import tools.jackson.databind.JsonNode;
 /** Gives the migration's commands in both data centers, and waits for each to take effect. */
 final class Mover {
   private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration NODES_POLL = Duration.ofSeconds(3);
   private static final Duration STALL = Duration.ofMinutes(5);
+
+  /** A trailing copy is given up once its node has been down for this long. */
+  private static final Duration ABSENCE = Duration.ofSeconds(30);
 
   /** A move is in its middle while the shards' mean progress is between these. */
   private static final double EARLIEST_MIDDLE = 0.2;
@@ -34,6 +40,38 @@ final class Mover {
   /** Returns the seconds from the first command to the last cutover. */
   double move(boolean throttle) {
     return command("start", startBody(throttle), shard -> serves(shard, "row"));
+  }
+
+  /** Whether some row copy has yet to be verified. Earlier releases name no such copies. */
+  boolean hasTrailingCopies() {
+    return !trailingNodes(admin.shards()).isEmpty();
+  }
+
+  /** Waits until every row copy is verified. Returns false if the rest are on lost nodes. */
+  boolean awaitTrailingCopies() {
+    AtomicLong upAt = new AtomicLong(System.nanoTime());
+    Predicate<List<JsonNode>> isOver =
+        shards -> {
+          Set<String> trailing = trailingNodes(shards);
+          if (System.nanoTime() - upAt.get() > NODES_POLL.toNanos() && isAnyUp(trailing)) {
+            upAt.set(System.nanoTime());
+          }
+          return trailing.isEmpty() || System.nanoTime() - upAt.get() > ABSENCE.toNanos();
+        };
+    return trailingNodes(await("start", admin::shards, isOver)).isEmpty();
+  }
+
+  private boolean isAnyUp(Set<String> names) {
+    return admin.nodesIfAny().values().stream()
+        .anyMatch(node ->
+            names.contains(node.path("name").asString()) && node.path("up").asBoolean(true));
+  }
+
+  private static Set<String> trailingNodes(List<JsonNode> shards) {
+    return shards.stream()
+        .flatMap(shard -> shard.path("unverified").valueStream())
+        .map(JsonNode::asString)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -172,8 +210,12 @@ final class Mover {
             .collect(
                 Collectors.groupingBy(
                     shard -> shard.path("state").asString(), TreeMap::new, Collectors.counting()));
-
-    return "shards %s, progress %.3f".formatted(states, progress(shards));
+    long unverified = shards.stream().mapToLong(shard -> shard.path("unverified").size()).sum();
+    return "shards %s, progress %.3f%s"
+        .formatted(
+            states,
+            progress(shards),
+            unverified == 0 ? "" : ", %d copies unverified".formatted(unverified));
   }
 
   private static boolean isStoppedListNode(JsonNode node) {

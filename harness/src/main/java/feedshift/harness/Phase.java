@@ -7,5 +7,6 @@ record Phase(String name, int from, int to, ObjectNode usage) {
   static final String WARM_UP = "warm_up";
   static final String BASELINE = "baseline";
   static final String MOVE = "move";
+  static final String TRAILING = "trailing";
   static final String AFTER = "after";
 }

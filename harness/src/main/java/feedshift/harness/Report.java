@@ -134,8 +134,10 @@ final class Report {
     double ackBefore = ackP99(Phase.BASELINE);
     json.put("ack_p99_ms", ackP99(Phase.MOVE));
     json.put("ack_p99_baseline_ms", ackBefore);
-    json.put("ack_p99_ratio", ackBefore == 0 ? 0 : round(ackP99(Phase.MOVE) / ackBefore));
+    json.put("ack_p99_ratio", ratio(ackP99(Phase.MOVE), ackBefore));
+    addAcksUntilWhole(ackBefore);
     json.put("move_s", secondsOrNull(outcome.moveS()));
+    json.put("whole_s", secondsOrNull(outcome.wholeS()));
     json.put("rollback_s", secondsOrNull(outcome.rollbackS()));
     json.put("second_move_s", secondsOrNull(outcome.secondMoveS()));
     json.put(
@@ -148,6 +150,24 @@ final class Report {
                 .put("dc", Share.DC_NAMES.get(worst.dc()))
                 .put("shard", worst.index())
                 .put("page_p99_ms", shardP99(worst)));
+  }
+
+  private void addAcksUntilWhole(double ackBefore) {
+    int from = phase(Phase.MOVE).map(Phase::from).orElse(0);
+    int to = phase(Phase.TRAILING).or(() -> phase(Phase.MOVE)).map(Phase::to).orElse(0);
+    double whole = measurements.spread(Metric.ACK, Measurements.BOTH, from, to).ms(99);
+    int window = Math.min(WINDOW_S, to - from);
+    double worst = 0;
+    for (int start = from; start + window <= to; start++) {
+      Spread acks = measurements.spread(Metric.ACK, Measurements.BOTH, start, start + window);
+      worst = Math.max(worst, acks.ms(99));
+    }
+    json.put("ack_p99_whole_ms", whole).put("ack_p99_whole_ratio", ratio(whole, ackBefore));
+    json.put("ack_p99_worst_ms", worst).put("ack_p99_worst_ratio", ratio(worst, ackBefore));
+  }
+
+  private static double ratio(double value, double baseline) {
+    return baseline == 0 ? 0 : round(value / baseline);
   }
 
   private void addGateways(ClusterFile cluster, int dc) {

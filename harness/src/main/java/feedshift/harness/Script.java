@@ -20,6 +20,7 @@ final class Script {
       List<Phase> phases,
       long entries,
       double moveS,
+      double wholeS,
       double rollbackS,
       double secondMoveS,
       ObjectNode more) {}
@@ -39,6 +40,8 @@ final class Script {
   private long entries;
   private @Nullable Growth growth;
   private double moveS = Double.NaN;
+  private double wholeS = Double.NaN;
+  private long moveBegan;
   private double rollbackS = Double.NaN;
   private double secondMoveS = Double.NaN;
 
@@ -78,7 +81,7 @@ final class Script {
     if (growth != null) {
       more.set("growth", growth.figures());
     }
-    return new Outcome(phases, entries, moveS, rollbackS, secondMoveS, more);
+    return new Outcome(phases, entries, moveS, wholeS, rollbackS, secondMoveS, more);
   }
 
   void expectToStop(String node) {
@@ -95,10 +98,13 @@ final class Script {
         "Measuring the baseline on the list store",
         () -> waitUntil(second + plan.baselineS()));
     phase(Phase.MOVE, "Moving every shard to the row store, in both data centers", this::move);
+    if (Double.isNaN(wholeS)) {
+      phase(Phase.TRAILING, "Waiting for the row copies that trail", this::awaitTrailingCopies);
+    }
     if (plan.rollback()) {
       phase("moved", "Serving from the row store", () -> waitUntil(second + SETTLE_S));
       phase("rollback", "Rolling back to the list store", this::rollBack);
-      phase("second_move", "Moving again", () -> secondMoveS = mover.move(plan.throttle()));
+      phase("second_move", "Moving again", this::moveAgain);
     }
     if (faults != null) {
       phase(
@@ -120,14 +126,34 @@ final class Script {
   }
 
   private void finish() {
+    if (!mover.awaitTrailingCopies()) {
+      rig.progress().say("  a row node is lost, so the list copies stay");
+      return;
+    }
     rig.cluster().withRole("list").forEach(node -> expectToStop(node.name()));
     mover.finish();
   }
 
   private void move() {
+    moveBegan = System.nanoTime();
     moveS = mover.move(plan.throttle());
+    wholeS = mover.hasTrailingCopies() ? Double.NaN : moveS;
     entries = mover.entries();
     rig.progress().say("  moved and verified %,d entries in %.1f s".formatted(entries, moveS));
+  }
+
+  private void awaitTrailingCopies() {
+    if (mover.awaitTrailingCopies()) {
+      wholeS = (System.nanoTime() - moveBegan) / 1e9;
+      rig.progress().say("  every copy was verified after %.1f s".formatted(wholeS));
+    } else {
+      rig.progress().say("  a row node is lost, so its copies are not verified");
+    }
+  }
+
+  private void moveAgain() {
+    secondMoveS = mover.move(plan.throttle());
+    mover.awaitTrailingCopies();
   }
 
   private void rollBack() {

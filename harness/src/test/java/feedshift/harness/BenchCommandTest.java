@@ -62,7 +62,10 @@ class BenchCommandTest {
               "page_p99_worst_ms",
               "ack_p99_ms",
               "ack_p99_ratio",
+              "ack_p99_whole_ratio",
+              "ack_p99_worst_ratio",
               "move_s",
+              "whole_s",
               "cutover_delay_max_ms",
               "visible_max_ms",
               "checked",
@@ -75,6 +78,7 @@ class BenchCommandTest {
           .isGreaterThan(west.join().json().path("checked").asLong());
       assertThat(json.at("/worst_window/slow_pages").asLong()).isPositive();
       assertThat(json.path("refused_writes").asLong()).isPositive();
+      assertThat(json.path("whole_s")).isEqualTo(json.path("move_s"));
       assertThat(json.at("/phases/move/roles/gateway+row/disk_mb").asDouble()).isEqualTo(10);
       assertThat(cluster.commands)
           .containsSubsequence("start", "finish", "east-list/stop", "east-main/evict")
@@ -317,6 +321,27 @@ class BenchCommandTest {
       assertThat(result.json().path("failed").asString()).contains("move failed");
       assertThat(result.json().path("move_s").isNull()).isTrue();
       assertThat(result.json().at("/phases/baseline/events_per_s").asDouble()).isPositive();
+    }
+  }
+
+  @Test
+  void aCopyThatFollowsTheCutoverCountsInTheWholeTimeAndComesBeforeTheFinish() throws IOException {
+    try (MockCluster cluster = new MockCluster()) {
+      cluster.describeIn(dir);
+      AtomicInteger polls = new AtomicInteger();
+      int trailingPolls = 20;
+      cluster.tamper =
+          answer -> {
+            if (answer.at("/shards/0/state").asString("").equals("moved")
+                && polls.incrementAndGet() < trailingPolls) {
+              assertThat(cluster.commands).doesNotContain("finish");
+              answer.withObject("/shards/0").putArray("unverified").add("east-main");
+            }
+          };
+      JsonNode json = bench("--out " + dir).json();
+      assertThat(polls).hasValueGreaterThanOrEqualTo(trailingPolls);
+      assertThat(json.path("whole_s").asDouble()).isGreaterThan(json.path("move_s").asDouble());
+      assertThat(json.path("phases").propertyNames()).containsSequence("move", "trailing");
     }
   }
 

@@ -341,6 +341,7 @@ public final class MigrationEndpoint {
     writeNames(json.name("holders"), status.holders());
     writeNames(json.name("live"), status.live());
     writeNames(json.name("rows"), status.rows());
+    writeNames(json.name("unverified"), status.unverified());
     json.name("relocating").bool(status.relocating());
     json.name("mismatch").string(status.mismatch());
     json.name("blocked").bool(status.blocked()).name("verifying").bool(status.verifying());

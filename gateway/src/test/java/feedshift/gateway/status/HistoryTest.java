@@ -71,7 +71,8 @@ class HistoryTest {
             false,
             false,
             0,
-            null);
+            null,
+            none);
     for (long second = 0; second < seconds; second++) {
       now += 1000;
       reads++;

@@ -83,7 +83,7 @@ def samples_of(outs: Path, node: Node, start: float, end: float) -> list[Sample]
 def stolen(samples: list[Sample]) -> str:
     """A host is busy for tens of seconds at a time, which a run's mean hides."""
     periods = [list(pair) for pair in pairwise(samples)]
-    return f"stolen cores (worst 5 s) {rate(periods, 'steal')}" if periods else "no samples"
+    return f"stolen cores (worst 2 s) {rate(periods, 'steal')}" if periods else "no samples"
 
 
 def usage(kit: Kit, outs: Path, start: float, end: float) -> None:

@@ -1,4 +1,4 @@
-"""Prints what this machine has used so far, every five seconds: sample.py PID_FILES DATA_FOLDER"""
+"""Prints what this machine has used so far, every two seconds: sample.py PID_FILES DATA_FOLDER"""
 
 import json
 import re
@@ -8,16 +8,17 @@ import time
 from collections import Counter
 from pathlib import Path
 
-PERIOD_SECONDS = 5
+PERIOD_SECONDS = 2
 SECTOR_BYTES = 512
 TICKS_PER_SECOND = 100
 
 
 def processor() -> dict[str, float]:
     line = Path("/proc/stat").read_text().splitlines()[0]
-    user, nice, system, _, _, irq, softirq, steal = map(int, line.split()[1:9])
+    user, nice, system, idle, iowait, irq, softirq, steal = map(int, line.split()[1:9])
     busy = user + nice + system + irq + softirq
-    return {"busy": busy / TICKS_PER_SECOND, "steal": steal / TICKS_PER_SECOND}
+    ticks = {"busy": busy, "steal": steal, "idle": idle, "iowait": iowait}
+    return {name: count / TICKS_PER_SECOND for name, count in ticks.items()}
 
 
 def network() -> dict[str, float]:
@@ -35,6 +36,7 @@ def disks() -> dict[str, float]:
     return {
         "read": sum(int(stat[2]) for stat in stats) * SECTOR_BYTES,
         "written": sum(int(stat[6]) for stat in stats) * SECTOR_BYTES,
+        "disk_busy": max((int(stat[9]) for stat in stats), default=0) / 1000,
     }
 
 
@@ -56,7 +58,7 @@ def threads(pid_files: Path) -> dict[str, tuple[float, float]]:
                 waited[kind] += int(nanos[1])
         except (OSError, IndexError):
             continue  # The process or one of its threads has just ended.
-    return {k: (round(used / 1e9, 2), round(waited[k] / 1e9, 2)) for k, used in ran.most_common(12)}
+    return {k: (round(used / 1e9, 2), round(waited[k] / 1e9, 2)) for k, used in ran.most_common(16)}
 
 
 def main() -> None:

@@ -52,7 +52,11 @@ I also expected the log's leader alone to know what it had offered. But with all
 
 `FirstCutTest` has old disks and a plain outage in the simulation, and `CutPlannerTest` the rule itself. Beside the two scripts above, `restart_of_control_stalls_the_other_side` has the outage on real processes.
 
-## An open bug that this brought
+## Two outages that this brought, in 0.10.0
 
-The survey calls the log replicas directly. Release 0.9.3's leader never called the log for a cut, and got its reports through the followers if need be. So a leader that cannot call the log before its first cut now stops that side's reads until the route returns.
-An independent test showed it on real processes in two runs of two, where 0.9.3 answered all 278 reads. The survey should go through the followers too, or such a leader should hand over.
+The survey called the log replicas directly. Release 0.9.3's leader never called the log for a cut, and got its reports through the followers if need be. So a leader that cannot call the log before its first cut stopped that side's reads until the route returned.
+An independent test showed it on real processes in two runs of two, where 0.9.3 answered all 278 reads. Now every second attempt goes through a follower.
+A hand-over would also have worked. But it needs a rule for when the fault is the leader's own and not the log's, and the follower's answer needs none.
+
+The second outage was at first only a reading of the code. A replica gave control 200 ms for an answer, and offered events only for 2 s after the last one. So a leader whose every answer came later got reports with nothing in them.
+With a delay of 400 ms from control to the log, the simulation's reads got 503. A replica that has had no answer for 2 s now waits a whole second for the next. Doubling the timeout after each failure was the other option, but it would slow down every ordinary change of leader.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.control.ledger.PeerApi;
 import feedshift.core.config.Role;
-import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * After a restart of control, the other side gets in one cut all that readers may have seen, and
@@ -82,9 +80,7 @@ class FirstCutTest {
     assertThat(stepsForTheWest()).containsExactly((long) EVENTS);
   }
 
-  /** This bug is open. See journal/first-cut-of-an-era.md. */
   @Test
-  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aLeaderThatCannotCallTheLogAfterARestartStopsNoRead() {
     long id = 0;
     for (int cutOff : control) {
@@ -95,8 +91,26 @@ class FirstCutTest {
       app.save(EAST, app.photo(Scenario.AUTHOR, id++));
       world.runFor(Duration.ofSeconds(10));
       Http.Reply reply = app.once(EAST, App.read(Scenario.OF_AUTHOR + "/posts"));
-      KnownIssue.unless(reply.status() == 200, "the read gets " + reply.text());
+      assertThat(reply.status()).as(reply.text()).isEqualTo(200);
       world.heal();
+    }
+  }
+
+  @Test
+  void answersOfControlThatComeLateStopNoRead() {
+    world.runFor(Duration.ofSeconds(2));
+    for (int from : control) {
+      for (int to : logs) {
+        world.setDelay(from, to, Duration.ofMillis(400), Duration.ZERO);
+      }
+    }
+    for (int id = 0; id < 5; id++) {
+      world.runFor(Duration.ofSeconds(3));
+      app.save(EAST, app.photo(Scenario.AUTHOR, id));
+      world.runFor(Duration.ofSeconds(4));
+      Http.Reply reply = app.once(EAST, App.read(Scenario.OF_AUTHOR + "/posts"));
+      assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+      assertThat(reply.json().path("entries")).hasSize(id + 1);
     }
   }
 

@@ -5,12 +5,17 @@ import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Saved;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -21,6 +26,12 @@ import java.util.stream.Stream;
  * cut took more than some replica had offered. See journal/first-cut-of-an-era.md.
  */
 public final class OfferSurvey {
+  /** Has another control node ask a log replica, for a leader that cannot call it. */
+  public static final Method<Question, Saved> RELAY =
+      Method.of(300, "relay_saved", Question.class, Saved.class);
+
+  public record Question(int replica, int partition) {}
+
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final Duration RETRY = Duration.ofMillis(50);
 
@@ -34,6 +45,7 @@ public final class OfferSurvey {
   private final Loop loop;
   private final Layout layout;
   private final Dc dc;
+  private final int[] followers;
   private final Consumer<HomeCut> onDone;
 
   /** For each partition, the answers by seat. */
@@ -45,10 +57,11 @@ public final class OfferSurvey {
   private boolean isOver;
 
   /** {@code onDone} gets positions that are committed, and that hold every earlier cut. */
-  public OfferSurvey(Loop loop, Layout layout, Dc dc, Consumer<HomeCut> onDone) {
+  public OfferSurvey(Loop loop, Layout layout, int leader, Consumer<HomeCut> onDone) {
     this.loop = loop;
     this.layout = layout;
-    this.dc = dc;
+    dc = layout.node(leader).dc();
+    followers = Arrays.stream(layout.nodes(dc, Role.CONTROL)).filter(n -> n != leader).toArray();
     this.onDone = onDone;
     answers =
         Stream.<Map<Integer, Saved>>generate(HashMap::new).limit(layout.partitions()).toList();
@@ -57,7 +70,7 @@ public final class OfferSurvey {
   public void start() {
     for (int partition = 0; partition < layout.partitions(); partition++) {
       for (int seat = 0; seat < seatsOf(partition); seat++) {
-        ask(partition, seat);
+        ask(partition, seat, 0);
       }
     }
   }
@@ -66,23 +79,41 @@ public final class OfferSurvey {
     isOver = true;
   }
 
-  private void ask(int partition, int seat) {
+  /** Answers {@link #RELAY}. */
+  public static void relay(Loop loop, Question question, CompletableFuture<Saved> answer) {
+    loop.call(
+        question.replica(),
+        LogApi.SAVED,
+        new LogApi.SavedQuery(question.partition()),
+        TIMEOUT,
+        answer::complete,
+        answer::completeExceptionally);
+  }
+
+  /** Every second attempt goes through a follower, in case only the route to the replica is broken. */
+  private void ask(int partition, int seat, int attempt) {
     if (isOver) {
       return;
     }
-    loop.call(
-        layout.logReplicas(dc, partition)[seat],
-        LogApi.SAVED,
-        new LogApi.SavedQuery(partition),
-        TIMEOUT,
-        saved -> {
-          answers.get(partition).put(seat, saved);
-          if (hasMajority(partition)) {
-            loop.schedule(PATIENCE, () -> giveUp(partition));
-          }
-          endIfAnswered();
-        },
-        _ -> loop.schedule(RETRY, () -> ask(partition, seat)));
+    Consumer<Saved> onAnswer = saved -> note(partition, seat, saved);
+    Consumer<Refused> onRefusal =
+        _ -> loop.schedule(RETRY, () -> ask(partition, seat, attempt + 1));
+    int replica = layout.logReplicas(dc, partition)[seat];
+    if (attempt % 2 == 0 || followers.length == 0) {
+      loop.call(
+          replica, LogApi.SAVED, new LogApi.SavedQuery(partition), TIMEOUT, onAnswer, onRefusal);
+    } else {
+      int follower = followers[attempt / 2 % followers.length];
+      loop.call(follower, RELAY, new Question(replica, partition), TIMEOUT, onAnswer, onRefusal);
+    }
+  }
+
+  private void note(int partition, int seat, Saved saved) {
+    answers.get(partition).put(seat, saved);
+    if (hasMajority(partition)) {
+      loop.schedule(PATIENCE, () -> giveUp(partition));
+    }
+    endIfAnswered();
   }
 
   private void giveUp(int partition) {

@@ -90,7 +90,9 @@ public final class OfferSurvey {
         answer::completeExceptionally);
   }
 
-  /** Every second attempt goes through a follower, in case only the route to the replica is broken. */
+  /**
+   * Every second attempt goes through a follower, in case only the route to the replica is broken.
+   */
   private void ask(int partition, int seat, int attempt) {
     if (isOver) {
       return;

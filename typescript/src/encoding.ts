@@ -42,3 +42,11 @@ export function lineOf(event: Event): Line {
   const millis = new Date(event.time).getTime() || 0;
   return { actor: digits(event.actor, "actor"), millis, bytes: UTF8.encode(`${json}\n`) };
 }
+
+/** A path with those of the parameters that have a value. */
+export function withQuery(path: string, query: Record<string, unknown>): string {
+  const parameters = Object.entries(query)
+    .filter(([, value]) => value !== undefined && value !== null)
+    .map(([name, value]) => [name, String(value)]);
+  return `${path}?${new URLSearchParams(parameters)}`;
+}

@@ -1,9 +1,9 @@
 import { Batcher } from "./batcher.js";
-import { digits } from "./encoding.js";
+import { digits, withQuery } from "./encoding.js";
 import { RefusedTokens } from "./refused-tokens.js";
 import { held, Session, type SessionOptions } from "./session.js";
 import { type Options, Transport } from "./transport.js";
-import type { Id } from "./types.js";
+import type { Id, StreamOptions, StreamPage } from "./types.js";
 
 export { FeedshiftError, RefusedError, UnavailableError } from "./errors.js";
 export type { Feed, Refresh } from "./feed.js";
@@ -24,6 +24,13 @@ export class Feedshift {
   /** A session, such as one user's visit. */
   session(options: SessionOptions = {}): Session {
     return new Session(this.transport, this.refused, options);
+  }
+
+  /** The saved events after `start`, `now` or a page's position. It needs a read or admin token. */
+  async stream(after: string, options: StreamOptions = {}): Promise<StreamPage> {
+    const { types, part, limit, waitSeconds: wait } = options;
+    const query = { after, types: types?.join(","), part: part?.join("/"), limit, wait };
+    return (await this.transport.poll(withQuery("/v1/stream", query), 1000 * (wait ?? 0))).expect();
   }
 
   batcher(): Batcher {

@@ -1,13 +1,25 @@
 import { type Answer, SESSION_HEADER } from "./answer.js";
-import { digits, joined, lineOf, postKey } from "./encoding.js";
+import { digits, joined, lineOf, postKey, withQuery } from "./encoding.js";
 import { conflict } from "./errors.js";
 import { Feed } from "./feed.js";
 import { HeldToken } from "./held-token.js";
 import type { PageOptions, Query } from "./paging.js";
 import { historyIn, type RefusedTokens } from "./refused-tokens.js";
 import type { Transport } from "./transport.js";
-import type { Counters, Entry, Event, Id, PostId, Rating, Receipt, Totals } from "./types.js";
+import type {
+  Counters,
+  Entry,
+  Event,
+  Id,
+  PostId,
+  Rating,
+  Receipt,
+  Subjects,
+  Totals,
+  WatchedCounters,
+} from "./types.js";
 import { Users } from "./users.js";
+import { watch } from "./watch.js";
 import { MAX_EVENTS } from "./write-size.js";
 
 export interface SessionOptions {
@@ -15,7 +27,7 @@ export interface SessionOptions {
   viewer?: Id;
   /** The {@link Session.token} to go on from, as the app has kept it. */
   token?: string | null;
-  /** Gives each entry its `likers` and `liked`. It needs the view `likes`. */
+  /** Gives each entry its `likers` and `liked`, and a post's counters `likers`. It needs the view `likes`. */
   includeLikes?: boolean;
 }
 
@@ -132,17 +144,14 @@ export class Session {
   }
 
   /** The counters of up to 500 subjects in all, from one snapshot. */
-  async counters(subjects: {
-    users?: readonly Id[];
-    restaurants?: readonly Id[];
-    posts?: readonly PostId[];
-  }): Promise<Counters> {
-    const answer = await this.read("/v1/counters", {
-      users: joined(subjects.users),
-      restaurants: joined(subjects.restaurants),
-      posts: subjects.posts?.map(postKey).join(","),
-    });
-    return answer.expect();
+  async counters(subjects: Subjects): Promise<Counters> {
+    return (await this.read("/v1/counters", this.queryOf(subjects))).expect();
+  }
+
+  /** The same counters at once and after each change, until the loop is left or the signal fires. */
+  watchCounters(subjects: Subjects, signal?: AbortSignal): AsyncGenerator<WatchedCounters, void> {
+    const url = withQuery("/v1/counters", { ...this.queryOf(subjects), viewer: this.viewer });
+    return watch(this.transport, url, this.state.text, signal);
   }
 
   /** The users who like a post now. It needs the view `likes`. */
@@ -164,6 +173,15 @@ export class Session {
     return (await this.read("/v1/totals", query)).expect();
   }
 
+  private queryOf(subjects: Subjects): Query {
+    return {
+      users: joined(subjects.users),
+      restaurants: joined(subjects.restaurants),
+      posts: subjects.posts?.map(postKey).join(","),
+      ...this.forEntries,
+    };
+  }
+
   private feed(path: string, options?: PageOptions, owner?: string): Feed {
     return new Feed((query) => this.read(path, { ...this.forEntries, ...query }, owner), options);
   }
@@ -174,11 +192,8 @@ export class Session {
 
   /** The owner is that of a home feed, who may be presumed to be its reader. */
   private read(path: string, query: Query = {}, owner?: string): Promise<Answer> {
-    const parameters = Object.entries({ ...query, viewer: this.viewer })
-      .filter(([, value]) => value !== undefined && value !== null)
-      .map(([name, value]) => [name, String(value)]);
+    const url = withQuery(path, { ...query, viewer: this.viewer });
     return this.inTurn(async () => {
-      const url = `${path}?${new URLSearchParams(parameters)}`;
       const sent = this.state;
       const origin = this.refused.origins.of(sent);
       const answer = await this.transport.read(url, sent.text);

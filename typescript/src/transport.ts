@@ -48,6 +48,9 @@ interface Written {
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 2000;
 
+/** How long a gateway may search the log for a stream's next event. */
+const LONGEST_SEARCH_MS = 10_000;
+
 /**
  * Sends a request until some gateway gives a final answer. That is safe for every call, since an
  * event's identity is saved only once.
@@ -89,6 +92,39 @@ export class Transport {
   async read(path: string, session: string): Promise<Answer> {
     const ask = (gateway: Gateway) => this.get(gateway, path, session);
     return (await this.retry("reads", (gateway) => this.hedged(gateway, ask))).answer;
+  }
+
+  /** A read that may wait, so it is neither hedged nor held against its gateway. */
+  async poll(path: string, waitMs: number): Promise<Answer> {
+    const reply = await this.retry("reads", async (gateway) => {
+      const signal = AbortSignal.timeout(this.attemptTimeoutMs + waitMs + LONGEST_SEARCH_MS);
+      return { gateway, answer: await answerOf(await this.begin(gateway, path, [], signal)) };
+    });
+    return reply.answer;
+  }
+
+  /** Gives the body of a read of server-sent events, or throws its refusal. */
+  async open(path: string, session: string): Promise<ReadableStream<Uint8Array>> {
+    const headers: Header[] = [
+      [SESSION_HEADER, session],
+      ["Accept", "text/event-stream"],
+    ];
+    const { answer, body } = await this.retry("reads", async (gateway) => {
+      const late = new AbortController();
+      const timer = setTimeout(() => late.abort(), this.attemptTimeoutMs);
+      try {
+        const response = await this.begin(gateway, path, headers, late.signal);
+        return response.status === 200
+          ? { gateway, answer: new Answer(200, response.headers, ""), body: response.body }
+          : { gateway, answer: await answerOf(response), body: null };
+      } finally {
+        clearTimeout(timer);
+      }
+    });
+    if (!body) {
+      throw answer.refusal();
+    }
+    return body;
   }
 
   /** Sends the first of the lines, and as many more as fit. */
@@ -250,6 +286,16 @@ export class Transport {
     body?: Uint8Array<ArrayBuffer>,
     timeoutMs = this.attemptTimeoutMs,
   ): Promise<Answer> {
+    return answerOf(await this.begin(gateway, path, headers, AbortSignal.timeout(timeoutMs), body));
+  }
+
+  private async begin(
+    gateway: Gateway,
+    path: string,
+    headers: Header[],
+    signal: AbortSignal,
+    body?: Uint8Array<ArrayBuffer>,
+  ): Promise<Response> {
     const response = await this.fetch(gateway.url + path, {
       method: body ? "POST" : "GET",
       headers: {
@@ -260,11 +306,15 @@ export class Transport {
       },
       body,
       redirect: "manual",
-      signal: AbortSignal.timeout(timeoutMs),
+      signal,
     });
     gateway.heard(response.headers);
-    return new Answer(response.status, response.headers, await response.text());
+    return response;
   }
+}
+
+async function answerOf(response: Response): Promise<Answer> {
+  return new Answer(response.status, response.headers, await response.text());
 }
 
 /** Node.js wraps every network error in one that says only "fetch failed". */

@@ -98,3 +98,48 @@ export interface Rating {
   reviews: number;
   stars: number;
 }
+
+/** Up to 500 subjects of counters in all. */
+export interface Subjects {
+  users?: readonly Id[];
+  restaurants?: readonly Id[];
+  posts?: readonly PostId[];
+}
+
+export interface WatchedCounters extends Counters {
+  /** For how many seconds the data center has lacked the other's events, if it does. */
+  behind?: number;
+}
+
+/** An event as the stream gives it. It has the fields of its type. */
+export interface SavedEvent {
+  id: string;
+  actor: string;
+  time: number;
+  type: Event["type"];
+  restaurant?: string;
+  rating?: number;
+  post?: { author: string; id: string };
+  user?: string;
+  url?: string;
+  text?: string;
+  /** A hash that stands in place of the text and the URL, once those are erased. */
+  erased?: string;
+}
+
+export interface StreamOptions {
+  types?: readonly Event["type"][];
+  /** One share of the actors, counted from 0, so that several readers can share the work. */
+  part?: readonly [part: number, parts: number];
+  /** The most events in a page: 1,000 by default, and up to 10,000. */
+  limit?: number;
+  /** How long to wait for a first event: 0 by default, and up to 30. */
+  waitSeconds?: number;
+}
+
+export interface StreamPage {
+  events: SavedEvent[];
+  position: string;
+  /** Whether further events may be there already. */
+  more: boolean;
+}

@@ -15,9 +15,9 @@ import java.util.concurrent.TimeoutException;
 record Attempt(URI gateway, CompletableFuture<Answer> outcome) {
   /** The request's own timeout would cover only the headers, and not a body that stalls. */
   static Attempt begin(
-      HttpClient http, Gateways gateways, URI gateway, HttpRequest request, Duration timeout) {
+      HttpClient http, Gateways gateways, URI gateway, HttpRequest request, Duration timeout, HttpResponse.BodyHandler<byte[]> body) {
     CompletableFuture<HttpResponse<byte[]>> pending =
-        OwnThreads.call(() -> http.send(request, HttpResponse.BodyHandlers.ofByteArray()), timeout);
+        OwnThreads.call(() -> http.send(request, body), timeout);
     gateways.requestBegan(gateway);
     CompletableFuture<Answer> outcome =
         pending

@@ -1,5 +1,6 @@
 package feedshift.client;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.NoSuchElementException;
 
@@ -27,8 +28,17 @@ public record Counters(
   /** The posts by a user, or about a restaurant. */
   public record Posts(long reviews, long photos, long checkins) {}
 
-  /** A post's likes and unlikes. */
-  public record Reactions(long likes, long unlikes) {}
+  /**
+   * A post's likes and unlikes.
+   *
+   * @param likers how many users like it now, which can fall; null without {@link
+   *     Session#includeLikes}, and in an {@link Entry}, which has its own
+   */
+  public record Reactions(long likes, long unlikes, @Nullable Long likers) {
+    public Reactions(long likes, long unlikes) {
+      this(likes, unlikes, null);
+    }
+  }
 
   public User user(long user) {
     return asked(users, user);

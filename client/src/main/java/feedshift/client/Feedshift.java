@@ -4,6 +4,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ public final class Feedshift {
   private static HeldToken held(String token) {
     // A cookie can hold anything, and the gateway must be the one to judge it.
     return HeldToken.parse(SENDABLE.matcher(token).matches() ? token : "damaged");
+  }
+
+  /** The stream of all saved events. It needs a client with a read or admin token. */
+  public EventStream stream() {
+    return new EventStream(transport, Map.of());
   }
 
   /** Starts a batcher, which has a thread of its own until it is closed. */

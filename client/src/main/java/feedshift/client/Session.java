@@ -47,7 +47,7 @@ public final class Session {
     return this;
   }
 
-  /** Has each entry say how many like it, and whether the viewer does. It needs the view likes. */
+  /** Has each entry, and each post's counters, say how many like it now. An entry also says whether the viewer does. It needs the view likes. */
   public Session includeLikes() {
     included = "&include=likes";
     return this;
@@ -164,14 +164,20 @@ public final class Session {
   /** The counters of up to 500 subjects in all. */
   public Counters counters(
       Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
-    String query =
-        "users="
-            + joined(users)
-            + "&restaurants="
-            + joined(restaurants)
-            + "&posts="
-            + joined(posts);
-    return read("/v1/counters", query).expect(Counters.class);
+    return read("/v1/counters", countersQuery(users, restaurants, posts)).expect(Counters.class);
+  }
+
+  /** The same counters at once and after each change, until the watch is closed. */
+  public CounterWatch watchCounters(
+      Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
+    String path = "/v1/counters?" + countersQuery(users, restaurants, posts) + viewerParameter;
+    return new CounterWatch(transport, path, token.text());
+  }
+
+  private String countersQuery(
+      Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
+    return "users=%s&restaurants=%s&posts=%s%s"
+        .formatted(joined(users), joined(restaurants), joined(posts), included);
   }
 
   Answer read(String path, String query) {

@@ -1,5 +1,7 @@
 package feedshift.client;
 
+import java.net.http.HttpResponse;
+import java.util.function.Supplier;
 import feedshift.client.balance.Balancer.Traffic;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
@@ -30,6 +32,9 @@ final class Transport {
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 2000;
 
+  /** How long a gateway may search the log for a stream's next event. */
+  private static final Duration LONGEST_SEARCH = Duration.ofSeconds(10);
+
   /**
    * A final answer, and how many events its request held.
    *
@@ -43,6 +48,11 @@ final class Transport {
     /** A batcher's request holds many users, who would miss their own writes if it went abroad. */
     STAY_NEAR,
     RETURN
+  }
+
+  /** How a read asks one gateway. */
+  private interface Getter {
+    Attempt get(URI gateway, HttpRequest.Builder request, String path) throws InterruptedException;
   }
 
   private final HttpClient http;
@@ -74,7 +84,41 @@ final class Transport {
   }
 
   Answer read(String path, String session) {
-    return send(path, List.of(), SESSION_HEADER, session, IfArchiveIsDown.TRY_ANYWHERE).answer();
+    return read(path, session, this::get);
+  }
+
+  /** A read that may wait, so it is neither hedged nor held against its gateway. */
+  Answer poll(String path, Duration wait) {
+    Duration timeout = attemptTimeout.plus(wait).plus(LONGEST_SEARCH);
+    return read(
+        path,
+        "",
+        (gateway, request, target) ->
+            begin(gateway, request, target, timeout, HttpResponse.BodyHandlers.ofByteArray()));
+  }
+
+  /** A read of server-sent events. It returns with the head, and the body goes to new lines. */
+  Answer open(String path, String session, Supplier<OpenLines> lines) {
+    HttpResponse.BodyHandler<byte[]> body =
+        head ->
+            head.statusCode() == 200
+                ? lines.get().asBody()
+                : HttpResponse.BodySubscribers.ofByteArray();
+    return read(
+        path,
+        session,
+        (gateway, request, target) ->
+            begin(
+                gateway,
+                request.setHeader("Accept", "text/event-stream"),
+                target,
+                attemptTimeout,
+                body));
+  }
+
+  private Answer read(String path, String session, Getter getter) {
+    return send(path, List.of(), SESSION_HEADER, session, IfArchiveIsDown.TRY_ANYWHERE, getter)
+        .answer();
   }
 
   /** Sends the first of the events, and as many more as fit. An empty header is left out. */
@@ -89,7 +133,7 @@ final class Transport {
     int savedEarlier = 0;
     Outcome outcome;
     do {
-      outcome = send(EVENTS_PATH, events, header, value, ifDown);
+      outcome = send(EVENTS_PATH, events, header, value, ifDown, this::get);
       savedEarlier += outcome.savedEarlier();
     } while (outcome.answer().status() == 413 && outcome.events() > 1);
     return new Outcome(outcome.answer(), outcome.events(), savedEarlier);
@@ -97,7 +141,7 @@ final class Transport {
 
   /** A GET, or a POST if there are events. */
   private Outcome send(
-      String path, List<Event> events, String header, String value, IfArchiveIsDown ifDown) {
+      String path, List<Event> events, String header, String value, IfArchiveIsDown ifDown, Getter getter) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -109,7 +153,7 @@ final class Transport {
       request.header("Content-Type", "application/x-ndjson");
     }
     try {
-      return retry(request, path, events, ifDown);
+      return retry(request, path, events, ifDown, getter);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UnavailableException("interrupted while waiting for a gateway");
@@ -117,7 +161,7 @@ final class Transport {
   }
 
   private Outcome retry(
-      HttpRequest.Builder request, String path, List<Event> events, IfArchiveIsDown ifDown)
+      HttpRequest.Builder request, String path, List<Event> events, IfArchiveIsDown ifDown, Getter getter)
       throws InterruptedException {
     boolean isRead = events.isEmpty();
     int savedEarlier = 0;
@@ -131,7 +175,7 @@ final class Transport {
       for (URI gateway = round.next(); gateway != null; gateway = round.next()) {
         try {
           List<Event> sent = events.subList(0, size.fitting(events));
-          Attempt read = isRead ? get(gateway, request, path) : null;
+          Attempt read = isRead ? getter.get(gateway, request, path) : null;
           Answer answer = read != null ? read.await() : post(gateway, request, sent);
           if (answer.isFinal() || (ifDown == IfArchiveIsDown.RETURN && answer.needsArchive())) {
             gateways.answered(read != null ? read.gateway() : gateway);
@@ -265,11 +309,16 @@ final class Transport {
   }
 
   private Attempt begin(URI gateway, HttpRequest.Builder request, String path) {
+    return begin(gateway, request, path, attemptTimeout, HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private Attempt begin(
+      URI gateway, HttpRequest.Builder request, String path, Duration timeout, HttpResponse.BodyHandler<byte[]> body) {
     return Attempt.begin(
         http,
         gateways,
         gateway,
         request.uri(Attempt.locate(gateway, path)).build(),
-        attemptTimeout);
+        timeout, body);
   }
 }

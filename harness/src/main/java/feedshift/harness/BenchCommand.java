@@ -34,6 +34,12 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin private PlanOptions planOptions = new PlanOptions();
 
   @Option(
+      names = "--listeners",
+      paramLabel = "N",
+      description = "Keeps N watchers of counters open, and reads the whole stream on both sides.")
+  private int watchers = -1;
+
+  @Option(
       names = "--dir",
       paramLabel = "D",
       description = "Use the running local cluster in this folder.")
@@ -177,6 +183,7 @@ public final class BenchCommand implements Callable<Integer> {
       if (round != null) {
         run.expectRound(round);
       }
+      run.listenWith(watchers);
       Path partitions = planOptions.partitions();
       if (partitions != null) {
         run.readPartitionsFrom(partitions);

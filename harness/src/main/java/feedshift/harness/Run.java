@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One load machine's whole run: the history, a round of live traffic, and the final check. */
 final class Run {
@@ -40,6 +41,8 @@ final class Run {
   private RowNodes rowNodes = RowNodes.ELSEWHERE;
   private @Nullable Path partitionsFile;
   private @Nullable FaultPlayer faults;
+  private int watchers = -1;
+  private @Nullable ObjectNode listened;
   private long startMs;
   private @Nullable Script script;
   private @Nullable Traffic traffic;
@@ -79,6 +82,11 @@ final class Run {
     faults = player;
   }
 
+  /** Adds so many watchers of counters, and a reader of the stream in each data center. */
+  void listenWith(int watcherCount) {
+    watchers = watcherCount;
+  }
+
   void readPartitionsFrom(Path file) {
     partitionsFile = file;
   }
@@ -111,6 +119,9 @@ final class Run {
     }
     if (outcome != null) {
       addFaultCosts(outcome);
+      if (listened != null) {
+        outcome.more().setAll(listened);
+      }
     }
     Report report =
         new Report(
@@ -178,7 +189,14 @@ final class Run {
     if (!plan.loadOnly()) {
       team.meetAnd(() ->
           new Mover(admin, rig.progress(), shards -> rig.progress().tick(() -> shards)).reset());
+      Workload before = state.workload();
+      Listeners listeners =
+          watchers >= 0 && team.leads()
+              ? new Listeners(rig, before, plan.sample(before).subjects(), watchers)
+              : null;
       playRound();
+      Threads.sleep(FRESH);
+      listened = listeners == null ? null : listeners.finish(state.workload());
       checkAll();
     }
   }
@@ -318,7 +336,6 @@ final class Run {
   }
 
   private void checkAll() {
-    Threads.sleep(FRESH);
     Workload workload = state.workload();
     Sample sample = plan.sample(workload);
     rig.progress()

@@ -1,5 +1,10 @@
 package feedshift.harness;
 
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
 import static feedshift.harness.Extremes.EPOCH;
 import static feedshift.harness.Extremes.FAN;
 import static feedshift.harness.Extremes.FEW_POSTS;
@@ -26,6 +31,7 @@ final class TimedCalls {
   private static final String HOME = "/v1/users/" + READER + "/feed";
 
   private final Client client;
+  private final URI gateway;
   private final String token;
   private final Extremes data;
   private final Timings timings;
@@ -40,6 +46,7 @@ final class TimedCalls {
 
   TimedCalls(Rig rig, Extremes data, Timings timings) {
     client = rig.newClient(0);
+    gateway = rig.cluster().gateways(0).getFirst();
     token = rig.cluster().adminToken();
     this.data = data;
     this.timings = timings;
@@ -173,6 +180,37 @@ final class TimedCalls {
                 all.at("/users/" + Extremes.POPULAR + "/followers").asLong(-1),
                 data.admirers(),
                 "followers"));
+  }
+
+  void timeStream() {
+    int events = 100 * data.factor();
+    timeGet(
+        "a page of the stream",
+        "/v1/stream?after=start&limit=" + events,
+        page -> expect(page.path("events").size(), events, "events"));
+    timeGet(
+        "the stream's present position",
+        "/v1/stream?after=now",
+        page -> expect(page.path("events").size(), 0, "events"));
+    int subjects = 50 * data.factor();
+    HttpRequest watch =
+        HttpRequest.newBuilder(gateway.resolve("/v1/counters?posts=" + firstPosts(subjects)))
+            .headers("Authorization", "Bearer " + token, "Accept", "text/event-stream")
+            .build();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      timings.median(
+          "watch a batch of counters, until the first event",
+          () -> firstEvent(http, watch),
+          first -> expect(first.json().path("posts").size(), subjects, "subjects"));
+    }
+  }
+
+  private static Answer firstEvent(HttpClient http, HttpRequest watch) {
+    try (var lines = http.sendAsync(watch, HttpResponse.BodyHandlers.ofLines()).join().body()) {
+      String line = lines.filter(each -> each.startsWith("data: ")).findFirst().orElseThrow();
+      byte[] json = line.substring("data: ".length()).getBytes(StandardCharsets.UTF_8);
+      return new Answer(200, EmptyHttpHeaders.INSTANCE, json, json.length);
+    }
   }
 
   void timeWritesAndStatus() {

@@ -41,6 +41,7 @@ final class TimedOperations {
           admin.awaitVisible(calls.savedEvents());
         });
     calls.walkLargeFeed();
+    calls.timeStream();
     calls.timeWritesAndStatus();
     admin.awaitVisible(calls.savedEvents());
     calls.timeReads("list store: ");

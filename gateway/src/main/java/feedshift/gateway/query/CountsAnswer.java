@@ -1,6 +1,5 @@
 package feedshift.gateway.query;
 
-import feedshift.core.event.Counters;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Response;
 import java.util.List;
@@ -31,22 +30,8 @@ public final class CountsAnswer implements Answer {
         }
       }
     } else {
-      writeAll(json.beginObject().name("users"), values.users);
-      writeAll(json.name("restaurants"), values.restaurants);
-      writeAll(json.name("posts"), values.posts);
-      json.endObject();
+      CountsSelection.allOf(values).write(json, values);
     }
     return Response.json(200, json);
-  }
-
-  private void writeAll(JsonOut json, Values.Column column) {
-    json.beginObject();
-    for (int i = 0; i < column.keys.size(); i++) {
-      json.name(
-          column.keys.getLong(i)
-              + (column.subject == Counters.Subject.POST ? ":" + values.postIds.getLong(i) : ""));
-      EventJson.writeCounters(json, column, i, column.subject.slots());
-    }
-    json.endObject();
   }
 }

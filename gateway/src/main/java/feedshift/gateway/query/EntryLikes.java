@@ -35,13 +35,20 @@ final class EntryLikes {
   }
 
   void write(JsonOut json, int post) {
-    if (!hasViewer) {
-      json.name(LIKERS).number(cells.count(post));
-      return;
+    writeLikers(json, post);
+    if (hasViewer) {
+      json.name(LIKED).bool(viewersLike(post).isOn());
     }
+  }
+
+  void writeLikers(JsonOut json, int post) {
+    json.name(LIKERS)
+        .number(hasViewer ? cells.count(2 * post) + viewersLike(post).change() : cells.count(post));
+  }
+
+  private ViewValues.Switch viewersLike(int post) {
     long author = posts.posts.keys.getLong(post);
-    var own =
-        cells.switchAt(2 * post + 1, author, overlay.likeOf(author, posts.postIds.getLong(post)));
-    json.name(LIKERS).number(cells.count(2 * post) + own.change()).name(LIKED).bool(own.isOn());
+    return cells.switchAt(
+        2 * post + 1, author, overlay.likeOf(author, posts.postIds.getLong(post)));
   }
 }

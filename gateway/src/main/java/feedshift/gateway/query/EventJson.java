@@ -54,12 +54,16 @@ public final class EventJson {
   }
 
   static void writeCounters(JsonOut json, Values.Column column, int index, int slots) {
+    writeOpenCounters(json, column, index, slots).endObject();
+  }
+
+  static JsonOut writeOpenCounters(JsonOut json, Values.Column column, int index, int slots) {
     byte[][] names = COUNTER_NAMES[column.subject.ordinal()];
     json.beginObject();
     for (int slot = 0; slot < slots; slot++) {
       json.name(names[slot]).number(column.counter(index, slot));
     }
-    json.endObject();
+    return json;
   }
 
   /** An event in the form that a write takes, without its last brace. */

@@ -23,7 +23,7 @@ public final class Parameters {
   public static final List<String> POST = List.of("viewer", "include");
   public static final List<String> LIST = List.of("limit", "cursor", "viewer");
   public static final List<String> TOTALS = List.of("users", "restaurants", "viewer");
-  public static final List<String> COUNTS = List.of("users", "restaurants", "posts", "viewer");
+  public static final List<String> COUNTS = List.of("users", "restaurants", "posts", "viewer", "include");
   public static final List<String> POST_BATCH = List.of("ids", "viewer", "include");
   public static final List<String> ADMIN = List.of("dc");
 
@@ -173,7 +173,7 @@ public final class Parameters {
     return texts.stream().mapToLong(text -> Decimals.id(name, text)).distinct().toArray();
   }
 
-  private List<String> list(String name) {
+  public List<String> list(String name) {
     String value = single(name);
     return value == null || value.isEmpty() ? List.of() : List.of(value.split(",", -1));
   }

@@ -16,7 +16,8 @@ public enum TokenFormat {
   CURSOR("cursor", 4),
   SESSION(Session.HEADER, 4),
   POSITION("since", 1),
-  LIST_CURSOR("cursor", 1);
+  LIST_CURSOR("cursor", 1),
+  STREAM_POSITION("after", 1);
 
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
@@ -28,7 +29,7 @@ public enum TokenFormat {
     this.newestVersion = newestVersion;
   }
 
-  String seal(Consumer<ByteWriter> content) {
+  public String seal(Consumer<ByteWriter> content) {
     return seal(newestVersion, content);
   }
 
@@ -39,7 +40,7 @@ public enum TokenFormat {
   }
 
   /** Reads a token's content, or throws a {@link Problem}. */
-  <T> T open(String token, Function<ByteReader, T> content) {
+  public <T> T open(String token, Function<ByteReader, T> content) {
     return open(token, (_, in) -> content.apply(in));
   }
 

@@ -108,6 +108,7 @@ final class ChaosRun implements AutoCloseable {
         List.of(
             () -> clients.run(callsPerSecond, going),
             () -> clients.keepExporting(going),
+            () -> clients.keepReadingStream(going),
             () -> operator.run(going)));
     if (faults.isCompletedExceptionally()) {
       throw new RunFailed("a fault did not end", faults.exceptionNow());

@@ -1,5 +1,6 @@
 package feedshift.harness.chaos;
 
+import feedshift.harness.history.StreamReader;
 import feedshift.harness.RunFailed;
 import feedshift.harness.Threads;
 import feedshift.harness.history.Call;
@@ -27,15 +28,18 @@ final class Clients {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration IDLE = Duration.ofMillis(5);
   private static final Duration BETWEEN_EXPORTS = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_STREAM_CALLS = Duration.ofMillis(200);
 
   private final Recorder recorder;
   private final Traffic traffic;
   private final Exports exports;
+  private final StreamReader stream;
 
   Clients(Recorder recorder, long seed) {
     this.recorder = recorder;
     traffic = new Traffic(seed, System::currentTimeMillis);
     exports = new Exports(seed);
+    stream = new StreamReader(seed);
   }
 
   /** Call it before the traffic starts. */
@@ -63,6 +67,14 @@ final class Clients {
     while (going.getAsBoolean()) {
       exports.answered(recorder.send(exports.next()));
       Threads.sleep(BETWEEN_EXPORTS);
+    }
+  }
+
+  /** Reads the stream while {@code going} is true. */
+  void keepReadingStream(BooleanSupplier going) {
+    while (going.getAsBoolean()) {
+      stream.answered(recorder.send(stream.next()));
+      Threads.sleep(BETWEEN_STREAM_CALLS);
     }
   }
 

@@ -35,6 +35,7 @@ public record Call(
   public static final String STATUS_PATH = "/v1/admin/migration";
   public static final String EXPORT_PATH = "/v1/admin/export";
   static final String PAST_HOT_SETS = "gather=unbatched";
+  static final String STREAM_PATH = "/v1/stream";
   static final String SESSION_HEADER = "feedshift-session";
 
   public Call(
@@ -73,8 +74,12 @@ public record Call(
     return path.contains(PAST_HOT_SETS);
   }
 
+  boolean isForStream() {
+    return path.startsWith(STREAM_PATH);
+  }
+
   public boolean needsAdminToken() {
-    return path.startsWith("/v1/admin") || passesHotSets();
+    return path.startsWith("/v1/admin") || isForStream() || passesHotSets();
   }
 
   Call inSession(long user, String token) {

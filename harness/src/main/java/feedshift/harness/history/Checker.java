@@ -26,6 +26,7 @@ public final class Checker {
   private final RefreshCheck refreshes;
   private final StateCheck states;
   private final ExportCheck exports;
+  private final StreamCheck streams;
   private final Map<String, Place> cursors = new HashMap<>();
 
   /** Final answers that the other data center has yet to match. */
@@ -44,6 +45,7 @@ public final class Checker {
     refreshes = new RefreshCheck(ledger, catchUps, score);
     states = new StateCheck(ledger, catchUps, score);
     exports = new ExportCheck(ledger, score);
+    streams = new StreamCheck(ledger, states, score);
   }
 
   /**
@@ -110,6 +112,8 @@ public final class Checker {
         states.sessionOf(exchange).addAll(writes.savedBy(exchange));
       } else if (call.isExport()) {
         exports.check(exchange);
+      } else if (call.isForStream()) {
+        streams.check(exchange);
       } else if (call.isStatus()) {
         epochs.checkStatus(exchange);
       } else if (!views.isRefused(exchange)

@@ -115,7 +115,7 @@ final class ExportCheck {
     return Objects.requireNonNull(numbers.get(event));
   }
 
-  private static Event withoutText(Event it) {
+  static Event withoutText(Event it) {
     return new Event(
         it.actor(), it.id(), it.time(), it.type(), it.target(), it.postId(), it.rating(), "", "");
   }

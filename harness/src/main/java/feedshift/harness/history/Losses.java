@@ -133,14 +133,15 @@ public final class Losses {
     return !position.isEmpty() && call.path().endsWith(ExportCheck.SINCE + position);
   }
 
-  /** Whether a call is of an earlier one's session, or a later page of the same refresh. */
+  /** Whether a call is of an earlier one's session, or a later page of its refresh or stream. */
   private static boolean continues(Call call, Call earlier) {
     Call.Chain chain = call.chain();
     Call.Chain before = earlier.chain();
     return (call.session() != null && call.session().equals(earlier.session()))
         || (chain != null
             && before != null
-            && call.path().contains("cursor=")
+            && (call.path().contains("cursor=") || call.isForStream())
+            && call.isForStream() == earlier.isForStream()
             && chain.id() == before.id()
             && chain.keptAtMillis() == before.keptAtMillis());
   }

@@ -18,3 +18,15 @@ for (const list of [session.likers(post), session.followers(1), session.followin
   }
 }
 console.log(`${(await session.totals({ users: [1] })).users[1]?.followers} follower`);
+const page = await new Feedshift({ gateways: [url], token }).stream("start", {
+  types: ["checkin"],
+  waitSeconds: 5,
+});
+console.log(`streamed a ${page.events[0]?.type}`);
+for await (const { restaurants } of session.watchCounters({ restaurants: [99] })) {
+  console.log(`watched ${restaurants[99]?.checkins}`);
+  if (restaurants[99]?.checkins === 1) {
+    break;
+  }
+  await session.save({ actor: 99, id: 1, time, type: "checkin", restaurant: 99 });
+}

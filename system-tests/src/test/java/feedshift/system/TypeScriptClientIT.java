@@ -61,7 +61,15 @@ class TypeScriptClientIT {
     try (DevServer dev = new DevServer(launcher, release)) {
       String url = "FEEDSHIFT_URL=" + dev.east().url();
       assertThat(run("env", url, "FEEDSHIFT_TOKEN=" + dev.adminToken(), "node", "views.mjs"))
-          .containsExactly("1 true", "2", "2", "1", "1 follower");
+          .containsExactly(
+              "1 true",
+              "2",
+              "2",
+              "1",
+              "1 follower",
+              "streamed a checkin",
+              "watched 0",
+              "watched 1");
     }
   }
 

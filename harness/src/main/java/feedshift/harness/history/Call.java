@@ -36,6 +36,7 @@ public record Call(
   public static final String EXPORT_PATH = "/v1/admin/export";
   static final String PAST_HOT_SETS = "gather=unbatched";
   static final String STREAM_PATH = "/v1/stream";
+  static final String EVENT_STREAM = "text/event-stream";
   static final String SESSION_HEADER = "feedshift-session";
 
   public Call(
@@ -72,6 +73,10 @@ public record Call(
   /** Such a page is gathered from the stores key by key, whatever a hot set holds. */
   boolean passesHotSets() {
     return path.contains(PAST_HOT_SETS);
+  }
+
+  public boolean isWatch() {
+    return headers.containsValue(EVENT_STREAM);
   }
 
   boolean isForStream() {

@@ -87,6 +87,7 @@ public final class Checker {
   private void checkService(Exchange exchange) {
     Call call = exchange.call();
     if (call.needsAdminToken()
+        || call.isWatch()
         || (call.mayWaitForOtherSide() && catchUps.isInOvertime(exchange))
         || history.faults().stream().anyMatch(fault -> fault.excusesDelayOf(exchange))) {
       return;

@@ -204,7 +204,14 @@ final class StateCheck {
     long end = read.exchange.end();
     if (fate.event.actor() == read.viewer) {
       fate.shownToActor[dc] = Math.min(fate.shownToActor[dc], end);
-    } else if (fate.shown[dc] == Fate.NEVER) {
+    } else {
+      noteShownToAll(fate, dc, end);
+    }
+  }
+
+  /** Every read in that data center must include the event from then on. */
+  void noteShownToAll(Fate fate, int dc, long end) {
+    if (fate.shown[dc] == Fate.NEVER) {
       fate.shown[dc] = end;
       for (Fate earlier : spreading.get(dc)) {
         if (earlier.precedes(fate, dc)) {
@@ -214,7 +221,7 @@ final class StateCheck {
     }
   }
 
-  private void advanceTo(long now, int dc) {
+  void advanceTo(long now, int dc) {
     while (!unsent.isEmpty() && unsent.getFirst().firstOffered() <= now) {
       Fate fate = unsent.removeFirst();
       spreading.forEach(list -> list.add(fate));

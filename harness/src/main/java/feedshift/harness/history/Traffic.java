@@ -65,6 +65,12 @@ public final class Traffic {
     return sent(choose());
   }
 
+  /** Counters that change often, for {@link Watches}. */
+  public String watchedPath() {
+    String path = oneIn(2) ? allCounters() : with(allCounters(), "viewer=" + world.any(World.USERS));
+    return readsViews && oneIn(2) ? ViewReads.withLikes(path) : path;
+  }
+
   /** After the last {@link #next}: a write to send again, if one is waiting. */
   public Optional<Call> nextResend() {
     return unanswered.isEmpty() ? Optional.empty() : Optional.of(sent(unanswered.removeFirst()));

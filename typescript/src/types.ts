@@ -26,6 +26,8 @@ export interface Receipt {
 export interface Reactions {
   likes: number;
   unlikes: number;
+  /** In a batch of counters, how many users like it now, if the session includes likes. */
+  likers?: number;
 }
 
 export interface PostCounts {

@@ -13,6 +13,11 @@ import java.util.concurrent.TimeoutException;
 
 /** One request to one gateway. It ends by itself, whether or not anybody waits for it. */
 record Attempt(URI gateway, CompletableFuture<Answer> outcome) {
+  static Attempt begin(
+      HttpClient http, Gateways gateways, URI gateway, HttpRequest request, Duration timeout) {
+    return begin(http, gateways, gateway, request, timeout, HttpResponse.BodyHandlers.ofByteArray());
+  }
+
   /** The request's own timeout would cover only the headers, and not a body that stalls. */
   static Attempt begin(
       HttpClient http, Gateways gateways, URI gateway, HttpRequest request, Duration timeout, HttpResponse.BodyHandler<byte[]> body) {

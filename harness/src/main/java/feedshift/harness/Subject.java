@@ -2,6 +2,7 @@ package feedshift.harness;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** Something that has counters, named by its number. */
 record Subject(Subject.Of of, int number) {
@@ -21,6 +22,20 @@ record Subject(Subject.Of of, int number) {
         case POSTS -> Counter.OF_POST;
       };
     }
+  }
+
+  /** One read of the counters of all these subjects. */
+  static String batchPath(Workload workload, List<Subject> subjects) {
+    return "/v1/counters?"
+        + subjects.stream()
+            .collect(
+                Collectors.groupingBy(
+                    s -> s.of().field(),
+                    Collectors.mapping(s -> s.key(workload), Collectors.joining(","))))
+            .entrySet()
+            .stream()
+            .map(group -> group.getKey() + "=" + group.getValue())
+            .collect(Collectors.joining("&"));
   }
 
   long id(Workload workload) {

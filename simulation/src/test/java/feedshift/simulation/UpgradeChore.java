@@ -34,6 +34,7 @@ final class UpgradeChore implements Chore {
   public void prepare() {
     int old = cluster.nodes(run.anySide(), Role.CONTROL)[0];
     cluster.world.setLoss((_, to, method) -> to == old && method.equals("node_version"));
+    run.trial.clients.allowUpgradeRefusals();
     run.trial.clients.excusing(() -> {
       forgetTheVersion(cluster);
       cluster.awaitReady(Duration.ofSeconds(30));

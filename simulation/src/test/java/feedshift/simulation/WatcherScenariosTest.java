@@ -132,6 +132,24 @@ class WatcherScenariosTest {
   }
 
   @Test
+  void withLikesADoubleTapAddsOneLiker() {
+    Client refused = new Client("posts=" + POST + "&include=likes");
+    world.runFor(SECOND);
+    assertThat(refused.response.status()).isEqualTo(501);
+    new Views(cluster).buildAll();
+    Client withLikes = new Client("posts=" + POST + "&include=likes");
+    Client without = new Client("posts=" + POST);
+    world.runFor(SECOND);
+
+    app.save(EAST, List.of(app.like(CROWD, 1, AUTHOR, 1), app.like(CROWD, 2, AUTHOR, 1)));
+    world.runFor(SECOND);
+
+    assertThat(withLikes.events.getLast().at("/posts/" + POST).toString())
+        .isEqualTo("{\"likes\":2,\"unlikes\":0,\"likers\":1}");
+    assertThat(without.events.getLast().at("/posts/" + POST).has("likers")).isFalse();
+  }
+
+  @Test
   void aClientThatStopsReadingMissesOnlyTheValuesInBetween() {
     Client stalled = new Client("posts=" + POST);
     Client other = new Client("posts=" + POST);

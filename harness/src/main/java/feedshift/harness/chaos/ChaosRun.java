@@ -109,6 +109,7 @@ final class ChaosRun implements AutoCloseable {
             () -> clients.run(callsPerSecond, going),
             () -> clients.keepExporting(going),
             () -> clients.keepReadingStream(going),
+            () -> clients.keepWatching(going),
             () -> operator.run(going)));
     if (faults.isCompletedExceptionally()) {
       throw new RunFailed("a fault did not end", faults.exceptionNow());

@@ -1,5 +1,6 @@
 package feedshift.harness.chaos;
 
+import feedshift.harness.history.Watches;
 import feedshift.harness.history.StreamReader;
 import feedshift.harness.RunFailed;
 import feedshift.harness.Threads;
@@ -34,11 +35,13 @@ final class Clients {
   private final Traffic traffic;
   private final Exports exports;
   private final StreamReader stream;
+  private final Watches watches;
 
   Clients(Recorder recorder, long seed) {
     this.recorder = recorder;
     traffic = new Traffic(seed, System::currentTimeMillis);
     exports = new Exports(seed);
+    watches = new Watches(seed);
     stream = new StreamReader(seed);
   }
 
@@ -74,6 +77,14 @@ final class Clients {
   void keepReadingStream(BooleanSupplier going) {
     while (going.getAsBoolean()) {
       stream.answered(recorder.send(stream.next()));
+      Threads.sleep(BETWEEN_STREAM_CALLS);
+    }
+  }
+
+  /** Watches counters while {@code going} is true. */
+  void keepWatching(BooleanSupplier going) {
+    while (going.getAsBoolean()) {
+      recorder.watch(watches.open(locked(traffic::watchedPath)), watches::answered);
       Threads.sleep(BETWEEN_STREAM_CALLS);
     }
   }

@@ -1,5 +1,10 @@
 package feedshift.harness.chaos;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.Consumer;
+import java.util.Scanner;
+import java.io.InputStream;
+import feedshift.harness.history.Watches;
 import feedshift.harness.ClusterFile;
 import feedshift.harness.Threads;
 import feedshift.harness.history.Call;
@@ -53,12 +58,49 @@ final class Recorder implements AutoCloseable {
   Exchange send(Call call) {
     ClusterFile.Node gateway = choose(call.dc());
     long start = now();
-    Reply reply = send(gateway, call, TIMEOUT);
-    Exchange exchange = new Exchange(call, gateway.name(), start, now(), reply);
-    synchronized (this) {
-      exchanges.add(exchange);
+    return record(call, gateway, start, send(gateway, call, TIMEOUT));
+  }
+
+  /** Watches counters for a few events, each of which goes into the history. */
+  void watch(Call call, Consumer<Exchange> onAnswer) {
+    ClusterFile.Node gateway = choose(call.dc());
+    long start = now();
+    try {
+      HttpResponse<InputStream> head =
+          http.send(requestOf(gateway, call, TIMEOUT), HttpResponse.BodyHandlers.ofInputStream());
+      try (Scanner body = new Scanner(head.body(), UTF_8)) {
+        Thread alarm = Thread.startVirtualThread(() -> closeLater(head.body()));
+        if (head.statusCode() != 200) {
+          String text = new String(head.body().readAllBytes(), UTF_8);
+          onAnswer.accept(record(call, gateway, start, replyOf(head, text)));
+        } else {
+          body.findAll("(?s).*?\n\n")
+              .flatMap(event -> Watches.readIn(event.group()).stream())
+              .limit(Watches.EVENTS_PER_ANSWER)
+              .forEach(read -> onAnswer.accept(record(call, gateway, start, read)));
+        }
+        alarm.interrupt();
+      }
+    } catch (IOException _) {
+      // A watcher that gets nothing has nothing to check.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
-    return exchange;
+  }
+
+  /** A request's timeout covers only the head of its answer. */
+  private static void closeLater(InputStream body) {
+    try (body) {
+      Thread.sleep(TIMEOUT);
+    } catch (IOException | InterruptedException _) {
+      // The watch has ended by itself.
+    }
+  }
+
+  private synchronized Exchange record(
+      Call call, ClusterFile.Node gateway, long start, Reply reply) {
+    exchanges.add(new Exchange(call, gateway.name(), start, now(), reply));
+    return exchanges.getLast();
   }
 
   /** Makes an operator's call, which does not. An empty body means a GET. */
@@ -105,7 +147,7 @@ final class Recorder implements AutoCloseable {
     }
   }
 
-  private Reply send(ClusterFile.Node gateway, Call call, Duration timeout) {
+  private HttpRequest requestOf(ClusterFile.Node gateway, Call call, Duration timeout) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(gateway.url() + call.path()))
             .timeout(timeout)
@@ -117,12 +159,20 @@ final class Recorder implements AutoCloseable {
     if (call.isWrite()) {
       request.POST(HttpRequest.BodyPublishers.ofString(call.body()));
     }
+    return request.build();
+  }
+
+  private static Reply replyOf(HttpResponse<?> head, String body) {
+    Map<String, String> headers = new HashMap<>();
+    head.headers().map().forEach((name, values) -> headers.put(name, values.getFirst()));
+    return new Reply(head.statusCode(), headers, body);
+  }
+
+  private Reply send(ClusterFile.Node gateway, Call call, Duration timeout) {
     try {
       HttpResponse<String> response =
-          http.send(request.build(), HttpResponse.BodyHandlers.ofString());
-      Map<String, String> headers = new HashMap<>();
-      response.headers().map().forEach((name, values) -> headers.put(name, values.getFirst()));
-      return new Reply(response.statusCode(), headers, response.body());
+          http.send(requestOf(gateway, call, timeout), HttpResponse.BodyHandlers.ofString());
+      return replyOf(response, response.body());
     } catch (IOException e) {
       return Reply.none(e.toString());
     } catch (InterruptedException e) {

@@ -42,6 +42,7 @@ final class Claims {
     }
     if (read.hasLikes) {
       read.entries.forEach(all::liked);
+      read.likers.forEach((post, count) -> all.claims.add(ledger.likers(post).count(count)));
     }
     read.counters.forEach((key, values) -> all.counted(key, values.iterator().next()));
     return all.claims;

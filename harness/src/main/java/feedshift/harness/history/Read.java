@@ -75,6 +75,9 @@ final class Read {
   /** Each counter in the answer with its values, which are several if entries disagree. */
   final Map<CounterKey, Set<Long>> counters = new LinkedHashMap<>();
 
+  /** The likers of each post in a batch of counters, if it includes them. */
+  final Map<Identity, Long> likers = new LinkedHashMap<>();
+
   Read(Exchange exchange) {
     this(exchange, false);
   }
@@ -195,6 +198,12 @@ final class Read {
         for (String subject : query.get(kind).split(",", -1)) {
           addCounters(
               kind, subject, CounterKey.namesOf(kind), body.required(kind).required(subject));
+          if (hasLikes && kind.equals("posts")) {
+            String[] ids = subject.split(":", -1);
+            likers.put(
+                new Identity(Long.parseLong(ids[0]), Long.parseLong(ids[1])),
+                body.required(kind).required(subject).required("likers").longValue());
+          }
         }
       }
     }

@@ -13,7 +13,7 @@ final class ViewReads {
 
   private static final String ALL_TOTALS =
       FinalReads.ALL_USERS_AND_RESTAURANTS.replace("counters", "totals");
-  private static final Pattern HAS_ENTRIES = Pattern.compile(".*/(feed|posts(/\\d+)?)(\\?.*)?");
+  private static final Pattern TAKES_LIKES = Pattern.compile(".*/(feed|posts(/\\d+)?|v1/counters)(\\?.*)?");
   private static final Pattern NEEDS_LIKES = Pattern.compile(".*(/likers|" + INCLUDE_LIKES + ").*");
   private static final Pattern NEEDS_GRAPH = Pattern.compile(".*/(followers|following|totals).*");
 
@@ -46,9 +46,9 @@ final class ViewReads {
     };
   }
 
-  /** The same read with likes, if it has entries. */
+  /** The same read with likes, if it can have them. */
   static String withLikes(String path) {
-    return HAS_ENTRIES.matcher(path).matches() ? Traffic.with(path, INCLUDE_LIKES) : path;
+    return TAKES_LIKES.matcher(path).matches() ? Traffic.with(path, INCLUDE_LIKES) : path;
   }
 
   /** Reads that show all that the views hold. */

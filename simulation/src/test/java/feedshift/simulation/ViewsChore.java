@@ -23,6 +23,7 @@ final class ViewsChore implements Chore {
   public void prepare() {
     run.trial.clients.readViews();
     if (run.random.nextInt(3) == 0) {
+      run.trial.clients.allowUpgradeRefusals();
       views.enableWithoutKeys(Dc.EAST);
     }
   }

@@ -21,8 +21,9 @@ final class Floors {
     if (own > 0) {
       raise(new Key(counter, exchange.dc(), read.viewer), exchange.end(), value);
     }
-    if (exchange.call().session() != null) {
-      raise(new Key(counter, ANYWHERE, read.viewer), exchange.end(), value);
+    Long session = exchange.call().session();
+    if (session != null) {
+      raise(new Key(counter, ANYWHERE, session), exchange.end(), value);
     }
   }
 
@@ -34,9 +35,8 @@ final class Floors {
   }
 
   long inSession(Read read, CounterKey counter) {
-    return read.exchange.call().session() == null
-        ? 0
-        : before(read, new Key(counter, ANYWHERE, read.viewer));
+    Long session = read.exchange.call().session();
+    return session == null ? 0 : before(read, new Key(counter, ANYWHERE, session));
   }
 
   private void raise(Key key, long time, long value) {

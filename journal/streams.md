@@ -30,13 +30,16 @@ A watcher's first answer can show its viewer's own writes ahead of the cut, and 
 
 ## Measured
 
-`bench --scale small --listeners 3000` on four shared cores ended with every watcher open and equal to a fresh read, and with each of 12,000 events once in both streams. Its worst page p99 was 32 ms, on a machine that was busy with other work, and there was no run without listeners beside it.
-The run at `box` is in [the table of targets](runs/targets-of-0.10.0.md).
+The figures are in [the costs of other calls](../docs/call-costs.md).
 
 ## Wrong guesses
 
-- My first version read the log without the export's step that hides deleted texts. I saw that while wiring it up, before any test did.
+- The first version, commit 3336e072, read the log without the export's step that hides deleted texts. That was seen while wiring it up, before any test did.
 - A generated client lists every documented type in `Accept`, and would have waited for ever. So a request that also accepts JSON gets one plain answer.
-- I added the upgrade's gate to the stream after the simulation had passed, and did not run it again. Most seeds' clusters never record an upgrade, so all their calls for the stream got 501.
+- That version stamped a position with the era in which its answer was written. If disks were put back between the cut and the answer, the position would have vouched for events of the earlier history. A call now starts over if the history has changed meanwhile, and watchers are closed. I found this by reading, and no test reaches that moment.
+- Its watchers could not see `likers`, so after a double tap a screen showed 4 likes beside a page with 3. Watchers with `include=likes` now share reads of their own.
 
-The seeds that have the new events, and `chaos`, read the stream, but do not open watchers. Those have scripted scenarios, and the benchmark's check.
+## How they are checked
+
+Every random run of the simulation, and `chaos`, has a reader of the stream and a watcher. The checker takes each server-sent event for an ordinary read of one session, so all rules for readers apply to it.
+That found a mistake in the checker: it kept a session's highest counters under the read's viewer, and this session changes viewers.

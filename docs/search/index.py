@@ -16,6 +16,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from typing import Any
 
 # One call reads up to 200 posts.
 PAGE = 200
@@ -32,7 +33,7 @@ class LostEventsError(Exception):
     """A data center has lost events that the index may hold."""
 
 
-def get(path: str, session: str = "", **query: object) -> tuple[dict, str]:
+def get(path: str, session: str = "", **query: object) -> tuple[dict[str, Any], str]:
     """Gives the answer and its session. It tries again until the cluster answers."""
     request = urllib.request.Request(
         f"{os.environ['FEEDSHIFT_URL']}{path}?{urllib.parse.urlencode(query)}",
@@ -53,7 +54,7 @@ def get(path: str, session: str = "", **query: object) -> tuple[dict, str]:
         time.sleep(1)
 
 
-def post_of(event: dict) -> str:
+def post_of(event: dict[str, Any]) -> str:
     return "{author}:{id}".format(**event.get("post", {"author": event["actor"], "id": event["id"]}))
 
 

@@ -15,12 +15,18 @@ import java.util.concurrent.TimeoutException;
 record Attempt(URI gateway, CompletableFuture<Answer> outcome) {
   static Attempt begin(
       HttpClient http, Gateways gateways, URI gateway, HttpRequest request, Duration timeout) {
-    return begin(http, gateways, gateway, request, timeout, HttpResponse.BodyHandlers.ofByteArray());
+    return begin(
+        http, gateways, gateway, request, timeout, HttpResponse.BodyHandlers.ofByteArray());
   }
 
   /** The request's own timeout would cover only the headers, and not a body that stalls. */
   static Attempt begin(
-      HttpClient http, Gateways gateways, URI gateway, HttpRequest request, Duration timeout, HttpResponse.BodyHandler<byte[]> body) {
+      HttpClient http,
+      Gateways gateways,
+      URI gateway,
+      HttpRequest request,
+      Duration timeout,
+      HttpResponse.BodyHandler<byte[]> body) {
     CompletableFuture<HttpResponse<byte[]>> pending =
         OwnThreads.call(() -> http.send(request, body), timeout);
     gateways.requestBegan(gateway);

@@ -1,8 +1,8 @@
 package feedshift.client;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts of saved events from one snapshot. They never fall.

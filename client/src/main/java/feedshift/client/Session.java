@@ -47,7 +47,10 @@ public final class Session {
     return this;
   }
 
-  /** Has each entry, and each post's counters, say how many like it now. An entry also says whether the viewer does. It needs the view likes. */
+  /**
+   * Has each entry, and each post's counters, say how many like it now. An entry also says whether
+   * the viewer does. It needs the view likes.
+   */
   public Session includeLikes() {
     included = "&include=likes";
     return this;

@@ -1,12 +1,11 @@
 package feedshift.client;
 
-import java.net.http.HttpResponse;
-import java.util.function.Supplier;
 import feedshift.client.balance.Balancer.Traffic;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -141,7 +141,12 @@ final class Transport {
 
   /** A GET, or a POST if there are events. */
   private Outcome send(
-      String path, List<Event> events, String header, String value, IfArchiveIsDown ifDown, Getter getter) {
+      String path,
+      List<Event> events,
+      String header,
+      String value,
+      IfArchiveIsDown ifDown,
+      Getter getter) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -161,7 +166,11 @@ final class Transport {
   }
 
   private Outcome retry(
-      HttpRequest.Builder request, String path, List<Event> events, IfArchiveIsDown ifDown, Getter getter)
+      HttpRequest.Builder request,
+      String path,
+      List<Event> events,
+      IfArchiveIsDown ifDown,
+      Getter getter)
       throws InterruptedException {
     boolean isRead = events.isEmpty();
     int savedEarlier = 0;
@@ -313,12 +322,12 @@ final class Transport {
   }
 
   private Attempt begin(
-      URI gateway, HttpRequest.Builder request, String path, Duration timeout, HttpResponse.BodyHandler<byte[]> body) {
+      URI gateway,
+      HttpRequest.Builder request,
+      String path,
+      Duration timeout,
+      HttpResponse.BodyHandler<byte[]> body) {
     return Attempt.begin(
-        http,
-        gateways,
-        gateway,
-        request.uri(Attempt.locate(gateway, path)).build(),
-        timeout, body);
+        http, gateways, gateway, request.uri(Attempt.locate(gateway, path)).build(), timeout, body);
   }
 }

@@ -1,10 +1,5 @@
 package feedshift.harness;
 
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
 import static feedshift.harness.Extremes.EPOCH;
 import static feedshift.harness.Extremes.FAN;
 import static feedshift.harness.Extremes.FEW_POSTS;
@@ -15,6 +10,11 @@ import static feedshift.harness.Extremes.TIED;
 import static feedshift.harness.Extremes.WORDY;
 import static feedshift.harness.Extremes.expect;
 
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;

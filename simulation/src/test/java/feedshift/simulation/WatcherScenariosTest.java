@@ -1,7 +1,5 @@
 package feedshift.simulation;
 
-import feedshift.gateway.read.ReadLoop;
-import feedshift.gateway.node.GatewayNode;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.simulation.Scenario.AUTHOR;
@@ -13,6 +11,8 @@ import feedshift.core.config.Role;
 import feedshift.gateway.Gateway;
 import feedshift.gateway.http.Request;
 import feedshift.gateway.http.Response;
+import feedshift.gateway.node.GatewayNode;
+import feedshift.gateway.read.ReadLoop;
 import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;

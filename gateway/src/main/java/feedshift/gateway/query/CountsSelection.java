@@ -14,7 +14,9 @@ record CountsSelection(int[] users, int[] restaurants, int[] posts) {
   }
 
   long sum(Values values) {
-    return sum(values.users, users) + sum(values.restaurants, restaurants) + sum(values.posts, posts);
+    return sum(values.users, users)
+        + sum(values.restaurants, restaurants)
+        + sum(values.posts, posts);
   }
 
   private static long sum(Values.Column column, int[] indexes) {

@@ -23,7 +23,8 @@ public final class Parameters {
   public static final List<String> POST = List.of("viewer", "include");
   public static final List<String> LIST = List.of("limit", "cursor", "viewer");
   public static final List<String> TOTALS = List.of("users", "restaurants", "viewer");
-  public static final List<String> COUNTS = List.of("users", "restaurants", "posts", "viewer", "include");
+  public static final List<String> COUNTS =
+      List.of("users", "restaurants", "posts", "viewer", "include");
   public static final List<String> POST_BATCH = List.of("ids", "viewer", "include");
   public static final List<String> ADMIN = List.of("dc");
 

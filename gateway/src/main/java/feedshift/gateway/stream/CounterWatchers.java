@@ -1,12 +1,8 @@
 package feedshift.gateway.stream;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import feedshift.core.config.ClusterVersion;
-import feedshift.gateway.node.UpgradeGate;
-import feedshift.core.config.View;
 import feedshift.core.api.Cut;
+import feedshift.core.config.ClusterVersion;
+import feedshift.core.config.View;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Request;
@@ -15,6 +11,7 @@ import feedshift.gateway.node.Exchange;
 import feedshift.gateway.node.Freshness;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.node.Session;
+import feedshift.gateway.node.UpgradeGate;
 import feedshift.gateway.query.CountsBatch;
 import feedshift.gateway.query.Query;
 import feedshift.gateway.read.ReadLoop;
@@ -23,9 +20,12 @@ import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's watchers of counters. It reads the counters of many watchers in one ordinary read, so
@@ -87,7 +87,8 @@ public final class CounterWatchers {
   }
 
   /** Keeps the exchange's answer open if its read succeeds. */
-  public void watch(Exchange exchange, Query.Counts counts, @Nullable View view, BooleanSupplier hasToken) {
+  public void watch(
+      Exchange exchange, Query.Counts counts, @Nullable View view, BooleanSupplier hasToken) {
     UpgradeGate.require(node.layout(), ClusterVersion.V0_11_0, "watching counters");
     BooleanSupplier isAbandoned = exchange.request().isAbandoned();
     BooleanSupplier isWanted = () -> hasToken.getAsBoolean() && !isAbandoned.getAsBoolean();
@@ -178,7 +179,8 @@ public final class CounterWatchers {
     return due;
   }
 
-  private void read(Map<Watcher, CountsBatch.Share> members, CountsBatch batch, @Nullable View view) {
+  private void read(
+      Map<Watcher, CountsBatch.Share> members, CountsBatch batch, @Nullable View view) {
     String history = node.history();
     long startNanos = host.nanoTime();
     Exchange exchange =
@@ -192,8 +194,7 @@ public final class CounterWatchers {
       node.requireServing();
       readLoop.run(
           exchange,
-          reads ->
-              reads.start(exchange, new Query.Watched(batch), view, Session.NOBODY, true));
+          reads -> reads.start(exchange, new Query.Watched(batch), view, Session.NOBODY, true));
     } catch (Problem problem) {
       exchange.fail(problem);
     }

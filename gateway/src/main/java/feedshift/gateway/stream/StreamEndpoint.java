@@ -1,10 +1,10 @@
 package feedshift.gateway.stream;
 
 import feedshift.core.config.ClusterVersion;
-import feedshift.gateway.node.UpgradeGate;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.node.Exchange;
 import feedshift.gateway.node.GatewayNode;
+import feedshift.gateway.node.UpgradeGate;
 import feedshift.gateway.node.VisibleCuts;
 import feedshift.gateway.query.Parameters;
 import feedshift.gateway.routing.HedgeTimer;

@@ -46,7 +46,12 @@ final class Watcher implements Response.Stream {
   private long sentNanos;
   private boolean isOver;
 
-  Watcher(Host host, Query.Counts counts, @Nullable View view, Session session, BooleanSupplier isWanted) {
+  Watcher(
+      Host host,
+      Query.Counts counts,
+      @Nullable View view,
+      Session session,
+      BooleanSupplier isWanted) {
     this.host = host;
     this.counts = counts;
     this.view = view;
@@ -65,8 +70,7 @@ final class Watcher implements Response.Stream {
     boolean isSilent = host.nanoTime() - sentNanos > HEARTBEAT_NANOS;
     boolean hasNews = isBehind != (behind != null) || (isBehind && isSilent);
     if (hasNews || answer.sum() != sum) {
-      String json =
-          StandardCharsets.UTF_8.decode(answer.write(scratch.clear()).view()).toString();
+      String json = StandardCharsets.UTF_8.decode(answer.write(scratch.clear()).view()).toString();
       if (hasNews || !json.equals(firstJson)) {
         sendEvent(json, behind);
       }

@@ -1,7 +1,5 @@
 package feedshift.harness.chaos;
 
-import feedshift.harness.history.Watches;
-import feedshift.harness.history.StreamReader;
 import feedshift.harness.RunFailed;
 import feedshift.harness.Threads;
 import feedshift.harness.history.Call;
@@ -10,7 +8,9 @@ import feedshift.harness.history.Exports;
 import feedshift.harness.history.Fault;
 import feedshift.harness.history.FinalReads;
 import feedshift.harness.history.Losses;
+import feedshift.harness.history.StreamReader;
 import feedshift.harness.history.Traffic;
+import feedshift.harness.history.Watches;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;

@@ -1,10 +1,7 @@
 package feedshift.harness.chaos;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.Consumer;
-import java.util.Scanner;
-import java.io.InputStream;
-import feedshift.harness.history.Watches;
+
 import feedshift.harness.ClusterFile;
 import feedshift.harness.Threads;
 import feedshift.harness.history.Call;
@@ -12,7 +9,9 @@ import feedshift.harness.history.Exchange;
 import feedshift.harness.history.Fault;
 import feedshift.harness.history.History;
 import feedshift.harness.history.Reply;
+import feedshift.harness.history.Watches;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,9 +21,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /**
  * Sends calls to a data center's live gateways, as a load balancer would, and keeps the history.

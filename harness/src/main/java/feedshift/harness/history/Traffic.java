@@ -67,7 +67,8 @@ public final class Traffic {
 
   /** Counters that change often, for {@link Watches}. */
   public String watchedPath() {
-    String path = oneIn(2) ? allCounters() : with(allCounters(), "viewer=" + world.any(World.USERS));
+    String path =
+        oneIn(2) ? allCounters() : with(allCounters(), "viewer=" + world.any(World.USERS));
     return readsViews && oneIn(2) ? ViewReads.withLikes(path) : path;
   }
 

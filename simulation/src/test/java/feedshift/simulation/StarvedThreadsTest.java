@@ -15,7 +15,7 @@ class StarvedThreadsTest {
   private static final Shape SHAPE = Shape.plain(64 << 10);
   private static final int POSTS = 400;
 
-  /** The steps reach from the first sort of the posts to the last digest. */
+  /** A node's steps begin with the sort of its posts, and go on through its builds. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144, 233})
   void aMoveEndsWhicheverStepStarves(int step) {
@@ -24,8 +24,7 @@ class StarvedThreadsTest {
     App app = new App(cluster);
     Operator operator = new Operator(cluster);
     app.save(EAST, App.each(0, POSTS, id -> app.review(AUTHOR, id, "x".repeat(800))));
-    int[] rows = cluster.nodes(EAST, Role.ROW);
-    for (int node : rows) {
+    for (int node : cluster.nodes(EAST, Role.ROW)) {
       world.starveIdleThread(node, step);
     }
 
@@ -33,6 +32,5 @@ class StarvedThreadsTest {
     operator.awaitAll(EAST, "moved");
 
     assertThat(app.feed(EAST, OF_AUTHOR + "/posts")).hasSize(POSTS);
-    int[] left = {0}; for (int i=1;i<1000;i++) if (world.host(rows[0]).isStarvedIdleThread()) left[0]=i; System.out.println("STEP "+step+" left "+left[0]);
   }
 }

@@ -4,7 +4,7 @@ package feedshift.core.sizing;
 public final class ListDigests {
   private ListDigests() {}
 
-  /** Half of its cores stay with reads and live steps. A busy node also rests between its steps. */
+  /** Half of its cores stay with reads and live steps. */
   public static int atOnce(int cores) {
     return Math.max(1, cores / 2);
   }

@@ -218,7 +218,7 @@ tests:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveUnclaimed", severity="ticket", node="b"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveDamaged", severity="ticket", node="a"}'}
 
-  - name: the throttle stays at its floor
+  - name: a low limit holds the move
     interval: 30s
     input_series:
       - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x40}

@@ -157,7 +157,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "The throttle in {{ $labels.dc }} stays at its floor."
+          summary: "A limit holds the move in {{ $labels.dc }} to a tenth of its pace, or less."
           runbook: docs/runbook.md#the-move-stands-still
       - alert: FeedshiftDiskFilling
         expr: >-

@@ -64,6 +64,14 @@ class RandomFaultsTest {
     assertThat(group.history.size()).isGreaterThan(20);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void faultsThatMeetALeadersSyncLoseNothing(int seed) {
+    TestGroup group = run(seed, Keeping.values()[seed % 3], Faults::injectAmongSyncs);
+
+    assertThat(group.history.size()).isGreaterThan(20);
+  }
+
   private static TestGroup run(int seed) {
     return run(seed, Keeping.LOCAL);
   }
@@ -158,6 +166,46 @@ class RandomFaultsTest {
         case 2 -> startAStoppedDiskTwice(node, (node + 1 + random.nextInt(2)) % 3);
         default -> injectOne();
       }
+    }
+
+    /** The fault comes while the leader has entries that its disk may not have yet. */
+    void injectAmongSyncs() {
+      // An earlier round's power cut must not strike while this one waits for a leader.
+      Arrays.stream(TestGroup.MEMBERS).forEach(it -> world.disk(it).cutPowerAfter(Long.MAX_VALUE));
+      healAll();
+      TestGroup.Member leader = group.awaitLeader();
+      int node = leader.node;
+      for (int member : TestGroup.MEMBERS) {
+        world.setSyncTime(member, Duration.ofMillis(random.nextInt(2) << random.nextInt(7)));
+      }
+      world.setThreadDelays(
+          Duration.ofNanos(100_000L << random.nextInt(10)), Duration.ofMillis(2));
+      if (random.nextBoolean() && !group.segments(node).isEmpty()) {
+        world.disk(node).failNextSync(group.segments(node).getLast());
+      }
+      for (int i = 1 + random.nextInt(5); i > 0; i--) {
+        leader.offer(random.nextInt(600));
+        world.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
+      }
+      switch (random.nextInt(6)) {
+        case 0 -> world.powerLoss(node);
+        case 1 -> Arrays.stream(TestGroup.MEMBERS).forEach(world::powerLoss);
+        case 2 -> leader.log.handOver();
+        case 3 -> deposeUnheard(leader);
+        case 4 -> world.disk(node).cutPowerAfter(random.nextInt(6));
+        default -> {}
+      }
+    }
+
+    /** It wakes up with a sync of entries that the next leader has replaced. */
+    private void deposeUnheard(TestGroup.Member leader) {
+      Arrays.stream(TestGroup.MEMBERS).forEach(peer -> world.cut(leader.node, peer));
+      leader.offer(random.nextInt(600));
+      world.runFor(Duration.ofNanos(random.nextInt(200_000)));
+      world.pause(leader.node);
+      world.runFor(Duration.ofSeconds(2));
+      world.heal();
+      world.resume(leader.node);
     }
 
     private void stopAndBackUp(int node) {

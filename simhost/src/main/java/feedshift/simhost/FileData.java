@@ -3,6 +3,7 @@ package feedshift.simhost;
 import feedshift.runtime.DamagedData;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,11 @@ final class FileData implements Stored {
 
   private final List<Change> unsynced = new ArrayList<>();
   private final List<Mapping> mappings = new ArrayList<>();
+
+  /** Bytes that a failed sync has given up. They can be read until the power is lost. */
+  private final BitSet neverSaved = new BitSet();
+
+  private boolean failsNextSync;
   private byte[] bytes = new byte[0];
   private int size;
   private long badFrom;
@@ -62,8 +68,24 @@ final class FileData implements Stored {
     }
   }
 
+  synchronized void failNextSync() {
+    failsNextSync = true;
+  }
+
+  /** As on Linux, a failure is reported once, and the next sync does not try those bytes again. */
   synchronized void sync() {
+    boolean fails = failsNextSync;
+    failsNextSync = false;
+    for (Change change : unsynced) {
+      byte[] written = change.written();
+      if (written != null) {
+        neverSaved.set(change.position(), change.position() + written.length, fails);
+      }
+    }
     unsynced.clear();
+    if (fails) {
+      throw Volume.failure("Input/output error");
+    }
   }
 
   synchronized Mapping map(int position, int length) {
@@ -101,6 +123,8 @@ final class FileData implements Stored {
       put(change.position(), change.replaced(), 0, change.replaced().length);
       resize(change.sizeBefore());
     }
+    neverSaved.stream().filter(at -> at < size).forEach(at -> bytes[at] = 0);
+    neverSaved.clear();
     // Some changes survive whole, and the rest are lost, cut short, or kept in any order.
     int whole = random.nextBoolean() ? 0 : random.nextInt(unsynced.size() + 1);
     boolean anyOrder = random.nextInt(3) == 0;

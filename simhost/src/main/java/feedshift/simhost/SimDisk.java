@@ -134,6 +134,11 @@ public final class SimDisk implements Disk {
     file(path).failReads(position, position + length);
   }
 
+  /** Makes a file's next sync fail. A later power loss then zeroes what that sync was to save. */
+  public void failNextSync(String path) {
+    file(path).failNextSync();
+  }
+
   public Snapshot snapshot() {
     return new Snapshot(volume.copyOfRoot());
   }

@@ -77,6 +77,8 @@ final class RaftStorage implements RaftStore {
 
   @Override
   public void truncateLogEntriesFrom(long index) {
+    // If a former leader's last sync has failed, its log ends earlier than MicroRaft believes.
+    attempt(log::awaitSync);
     attempt(() -> found.truncateFrom(index));
     afterStep.accept(() -> delivery.truncatedFrom(index));
   }
@@ -88,7 +90,8 @@ final class RaftStorage implements RaftStore {
     }
   }
 
-  private void attempt(Runnable change) {
+  /** Keeps the failure of a change to the disk for {@link #finishStep}. */
+  void attempt(Runnable change) {
     try {
       change.run();
     } catch (RuntimeException | Error e) {

@@ -3,6 +3,7 @@ package feedshift.consensus.raft;
 import feedshift.consensus.group.Group;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,12 +72,12 @@ final class RaftTime implements RaftNodeExecutor, InstantSource {
     task.run();
   }
 
-  /**
-   * A leader's sync comes this way. It waits a turn, so that the followers sync at the same time.
-   */
   @Override
   public void submit(Runnable task) {
-    group.loop().execute(() -> group.loop().execute(() -> runner.accept(task)));
+    if (task instanceof FlushTask) {
+      return; // LeaderSyncs makes a leader's entries durable
+    }
+    group.loop().execute(() -> runner.accept(task));
   }
 
   @Override

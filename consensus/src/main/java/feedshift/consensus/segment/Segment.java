@@ -213,19 +213,25 @@ public final class Segment implements Records {
     size = Math.max(size, start + out.size());
   }
 
-  /** A descriptor that has failed may no longer be this file's, so it is never used again. */
   private void change(Consumer<DiskFile> how) {
     DiskFile open = file();
     try {
       how.accept(open);
     } catch (UncheckedIOException e) {
-      try {
-        letGoOf(open);
-      } catch (UncheckedIOException alsoFailed) {
-        e.addSuppressed(alsoFailed);
-      }
-      throw e;
+      throw giveUp(open, e);
     }
+  }
+
+  /** A descriptor that has failed may no longer be this file's, so it is never used again. */
+  private UncheckedIOException giveUp(DiskFile open, UncheckedIOException cause) {
+    try {
+      if (open.equals(file)) {
+        letGoOf(open);
+      }
+    } catch (UncheckedIOException alsoFailed) {
+      cause.addSuppressed(alsoFailed);
+    }
+    return cause;
   }
 
   private void letGoOf(DiskFile open) {
@@ -275,10 +281,26 @@ public final class Segment implements Records {
   }
 
   void sync() {
-    change(open -> {
-      open.sync();
-      syncRename();
-    });
+    change(this::syncThrough);
+  }
+
+  private void syncThrough(DiskFile open) {
+    open.sync();
+    syncRename();
+  }
+
+  /** A sync for another thread, through the descriptor that has taken the writes so far. */
+  final class Sync {
+    private final DiskFile open = file();
+
+    void run() {
+      syncThrough(open);
+    }
+
+    /** Only the writing thread may call it. */
+    UncheckedIOException failed(UncheckedIOException cause) {
+      return giveUp(open, cause);
+    }
   }
 
   /**

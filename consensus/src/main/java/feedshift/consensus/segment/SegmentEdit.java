@@ -52,6 +52,7 @@ public final class SegmentEdit {
     if (!draft.hasChanges()) {
       return;
     }
+    log.awaitSync();
     if (generation != log.editNote().generation()
         || !log.isSettled()
         || log.committed() < lastIndex

@@ -5,6 +5,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.ForeignData;
 import feedshift.runtime.archive.Archived;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +51,7 @@ public final class SegmentLog {
   private final List<Long> damagedAtOpening;
   private Position last = Position.START;
   private long synced;
+  private @Nullable PendingSync pendingSync;
   private boolean syncFailed;
   private boolean settled;
   private boolean isAsFound = true;
@@ -291,13 +294,67 @@ public final class SegmentLog {
     return synced == last.index();
   }
 
+  /** The last entry that is known to be durable. */
+  public long synced() {
+    return synced;
+  }
+
   public void sync() {
+    awaitSync();
     if (!isSynced()) {
       syncFailed = true;
       newest().sync();
       syncFailed = false;
       synced = last.index();
     }
+    removeUnwrittenMark();
+  }
+
+  /**
+   * Gives a sync of the entries so far for another thread to run. Appends may go on meanwhile, and
+   * any other change waits for it. Its entries count as durable from {@link #awaitSync} on.
+   */
+  public PendingSync beginSync(LongSupplier clock) {
+    awaitSync();
+    PendingSync begun = new PendingSync(newest().new Sync(), last.index(), clock);
+    pendingSync = begun;
+    return begun;
+  }
+
+  /** Waits for a pending sync. After any failed write or sync, it throws until {@link #settle}. */
+  public void awaitSync() {
+    finishPendingSync();
+    if (syncFailed) {
+      throw new UncheckedIOException(new IOException("an earlier write to the log has failed"));
+    }
+    if (synced > 0) {
+      removeUnwrittenMark();
+    }
+  }
+
+  private void finishPendingSync() {
+    PendingSync pending = pendingSync;
+    if (pending == null) {
+      return;
+    }
+    pendingSync = null;
+    boolean hadFailed = syncFailed;
+    syncFailed = true;
+    long durable = pending.finish();
+    syncFailed = hadFailed;
+    synced = durable;
+  }
+
+  /** For a change that {@link #settle} follows, which drops what a failed sync has left in doubt. */
+  private void finishPendingSyncQuietly() {
+    try {
+      finishPendingSync();
+    } catch (UncheckedIOException e) {
+      LOG.warn("A log drops its last entries, since their sync failed: {}", e.getMessage());
+    }
+  }
+
+  private void removeUnwrittenMark() {
     if (isMarkedUnwritten && last.index() > 0) {
       folder.delete(UNWRITTEN);
       folder.sync();
@@ -323,6 +380,7 @@ public final class SegmentLog {
   }
 
   private void endBefore(long index) {
+    finishPendingSyncQuietly();
     Position kept = Position.START;
     if (index > 1) {
       Segment segment = Objects.requireNonNull(localSegmentOf(index - 1));
@@ -359,6 +417,7 @@ public final class SegmentLog {
   /** Brings the files in line with this log: no torn tail, no half-written entry, all durable. */
   public void settle() {
     isAsFound = false;
+    finishPendingSyncQuietly();
     if (syncFailed) {
       // The system may have dropped the writes, and would not report that again.
       endBefore(synced + 1);
@@ -467,6 +526,10 @@ public final class SegmentLog {
         next > committed()
             && next <= Math.min(last.index(), lastIndexOf(segment))
             && !new RecordCursor(segment, end).holds(next);
+    // The overwrite's own sync would use up the report of any write that has failed before it.
+    if (segment.equals(newest()) && !syncFailed) {
+      sync();
+    }
     editNote.forget();
     segment.overwrite(damage.offset(), entries, reachesTail);
     // Many files may be lost, and their entries must not all go into one.

@@ -9,6 +9,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
 import feedshift.simhost.SimDisk;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,6 +66,38 @@ class SegmentLogTest {
               same(entry, reopened.someEntries(entry.index(), expected.size(), 1).getFirst()));
     }
     assertThat(reported).isEmpty();
+  }
+
+  @Test
+  void aPendingSyncVouchesForNoEntryThatHasReplacedItsOwn() {
+    SegmentLog log = open(new SimDisk());
+    fill(log, new SplittableRandom(1), 5, 1);
+    log.append(List.of(new Entry(6, 1, 0, new byte[10]), new Entry(7, 1, 0, new byte[10])));
+    PendingSync sync = log.beginSync(() -> 0);
+    var _ = sync.run();
+
+    log.truncateFrom(6);
+    log.append(List.of(new Entry(6, 2, 0, new byte[10])));
+    log.awaitSync();
+
+    assertThat(log.synced()).isEqualTo(5);
+  }
+
+  @Test
+  void noLaterSyncVouchesForTheEntriesOfAFailedOne() {
+    SimDisk disk = new SimDisk();
+    SegmentLog log = open(disk);
+    fill(log, new SplittableRandom(1), 5, 1);
+    log.append(List.of(new Entry(6, 1, 0, new byte[10])));
+    disk.failNextSync(Segment.nameOf(1, Segment.SUFFIX));
+    var _ = log.beginSync(() -> 0).run();
+    log.append(List.of(new Entry(7, 1, 0, new byte[10])));
+
+    assertThatThrownBy(log::sync).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(log::sync).isInstanceOf(UncheckedIOException.class);
+    log.settle();
+
+    assertThat(log.last().index()).isEqualTo(5);
   }
 
   @Test

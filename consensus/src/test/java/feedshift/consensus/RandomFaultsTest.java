@@ -178,8 +178,7 @@ class RandomFaultsTest {
       for (int member : TestGroup.MEMBERS) {
         world.setSyncTime(member, Duration.ofMillis(random.nextInt(2) << random.nextInt(7)));
       }
-      world.setThreadDelays(
-          Duration.ofNanos(100_000L << random.nextInt(10)), Duration.ofMillis(2));
+      world.setSyncerDelay(Duration.ofNanos(100_000L << random.nextInt(10)));
       if (random.nextBoolean() && !group.segments(node).isEmpty()) {
         world.disk(node).failNextSync(group.segments(node).getLast());
       }

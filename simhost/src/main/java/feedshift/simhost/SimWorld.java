@@ -97,6 +97,7 @@ public final class SimWorld {
   private long workerDelayNanos = 200_000;
   private long backgroundDelayNanos = 2_000_000;
   private long trace;
+  private long syncerDelayNanos = 200_000;
 
   /** How long the running event has waited for syncs. Only that event sees this time pass. */
   private long stallNanos;
@@ -271,6 +272,15 @@ public final class SimWorld {
   /** Makes each sync of a node's disk take so long. All that its thread does next is that late. */
   public void setSyncTime(int node, Duration time) {
     disk(node).volume().slowSyncs(() -> stallNanos += isInNode ? time.toNanos() : 0);
+  }
+
+  /** Sets the longest that a sync beside a loop waits to take effect. The default is 0.2 ms. */
+  public void setSyncerDelay(Duration delay) {
+    syncerDelayNanos = delay.toNanos();
+  }
+
+  long syncerDelayNanos() {
+    return syncerDelayNanos;
   }
 
   /** Moves the node's wall clock, forward or back. */

@@ -7,6 +7,7 @@ import feedshift.runtime.ForeignData;
 import feedshift.runtime.archive.Archived;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ public final class SegmentLog {
   /** The first record that a read could not trust. */
   public record Damage(Segment segment, long index, long offset) {}
 
+  /** Where an append began, so that undoing it reads no earlier record, which may be damaged. */
+  private record AppendStart(Position after, Segment segment, long offset) {}
+
   /** A file that shows that no entry has been synced here, so that none can be missing. */
   static final String UNWRITTEN = "unwritten";
 
@@ -45,6 +49,7 @@ public final class SegmentLog {
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final TreeMap<Long, Segment> discarded = new TreeMap<>();
   private final Queue<Segment> opened = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<AppendStart> unsynced = new ArrayDeque<>();
   private final boolean dropsOld;
   private final EditNote editNote;
   private final @Nullable OldSegments old;
@@ -268,6 +273,10 @@ public final class SegmentLog {
     for (long size = newest().size(); count < entries.size() && size < segmentBytes; count++) {
       size += entries.get(count).size();
     }
+    while (!unsynced.isEmpty() && unsynced.getFirst().after().index() < synced) {
+      unsynced.remove();
+    }
+    unsynced.add(new AppendStart(last, newest(), newest().size()));
     // A failed write closes the file, and no later sync can vouch for the writes before it.
     boolean hadFailed = syncFailed;
     syncFailed = true;
@@ -382,7 +391,12 @@ public final class SegmentLog {
   private void endBefore(long index) {
     finishPendingSyncQuietly();
     Position kept = Position.START;
-    if (index > 1) {
+    AppendStart start =
+        unsynced.stream().filter(it -> it.after().index() == index - 1).findFirst().orElse(null);
+    if (start != null) {
+      kept = start.after();
+      start.segment().endAt(start.offset());
+    } else if (index > 1) {
       Segment segment = Objects.requireNonNull(localSegmentOf(index - 1));
       RecordCursor cursor = seek(segment, index - 1);
       kept = new Position(cursor.term(), index - 1);
@@ -390,6 +404,7 @@ public final class SegmentLog {
       segment.endAt(cursor.offset());
     }
     discardFrom(index);
+    unsynced.removeIf(it -> it.after().index() >= index - 1);
     last = kept;
     synced = Math.min(synced, kept.index());
     committed = Math.min(committed, kept.index());

@@ -52,7 +52,7 @@ class LeaderSyncsTest {
   @MethodSource("seeds")
   void whatALeaderHasCommittedSurvivesItsPowerLoss(int seed) {
     form(seed);
-    world.setThreadDelays(Duration.ofMillis(10), Duration.ofMillis(2));
+    world.setSyncerDelay(Duration.ofMillis(10));
     world.setSyncTime(leader.node, Duration.ofMillis(5));
     for (int i = 10 + world.random().nextInt(30); i > 0; i--) {
       leader.offer(100);
@@ -90,7 +90,7 @@ class LeaderSyncsTest {
   @Test
   void aLeaderWhoseSyncHangsIsReplaced() {
     form(1);
-    world.setThreadDelays(Duration.ofMillis(50), Duration.ofMillis(2));
+    world.setSyncerDelay(Duration.ofMillis(50));
     leader.offer(100);
     world.runFor(Duration.ofNanos(200_000));
     world.disk(leader.node).setHung(true);

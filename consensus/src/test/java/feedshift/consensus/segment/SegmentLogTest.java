@@ -100,6 +100,22 @@ class SegmentLogTest {
     assertThat(log.last().index()).isEqualTo(5);
   }
 
+  /** Its peers may have deleted the damaged entry, and it needs a settled log to take a snapshot. */
+  @Test
+  void aFailedWriteIsUndoneBehindADamagedRecord() {
+    SimDisk disk = new SimDisk();
+    SegmentLog log = open(disk);
+    fill(log, new SplittableRandom(1), 5, 1);
+    disk.damage(Segment.nameOf(1, Segment.SUFFIX), Segment.HEADER_BYTES, 8);
+    disk.setCapacity(disk.usedBytes() + 5);
+    assertThatThrownBy(() -> log.append(List.of(new Entry(6, 1, 0, new byte[10]))))
+        .isInstanceOf(UncheckedIOException.class);
+
+    log.settle();
+
+    assertThat(log.last()).isEqualTo(new Position(1, 5));
+  }
+
   @Test
   void mangledFilesGiveTheRightEntryOrReportDamage() {
     for (int seed = 0; seed < 300; seed++) {

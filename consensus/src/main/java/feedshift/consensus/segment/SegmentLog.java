@@ -354,7 +354,9 @@ public final class SegmentLog {
     synced = durable;
   }
 
-  /** For a change that {@link #settle} follows, which drops what a failed sync has left in doubt. */
+  /**
+   * For a change that {@link #settle} follows, which drops what a failed sync has left in doubt.
+   */
   private void finishPendingSyncQuietly() {
     try {
       finishPendingSync();

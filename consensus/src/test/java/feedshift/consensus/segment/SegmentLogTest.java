@@ -100,7 +100,9 @@ class SegmentLogTest {
     assertThat(log.last().index()).isEqualTo(5);
   }
 
-  /** Its peers may have deleted the damaged entry, and it needs a settled log to take a snapshot. */
+  /**
+   * Its peers may have deleted the damaged entry, and it needs a settled log to take a snapshot.
+   */
   @Test
   void aFailedWriteIsUndoneBehindADamagedRecord() {
     SimDisk disk = new SimDisk();

@@ -5,6 +5,7 @@ import feedshift.harness.busy.BusyRun;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -51,6 +52,12 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Memory for the local cluster that bench starts when given none. Default: enough for the scale.")
   private @Nullable Integer memoryGb;
+
+  @Option(
+      names = "--list-copies",
+      paramLabel = "N",
+      description = "List copies in the local cluster that bench starts: 1 or 2.")
+  private @Nullable Integer listCopies;
 
   @Option(
       names = "--row-heap-mb",
@@ -109,6 +116,10 @@ public final class BenchCommand implements Callable<Integer> {
         throw new RunFailed(
             "--faults needs the cluster that bench starts: leave out --dir and --config");
       }
+      if (listCopies != null && (clusterFile != null || listCopies < 1 || listCopies > 2)) {
+        throw new RunFailed(
+            "--list-copies takes 1 or 2, for the cluster that bench starts: leave out --dir and --config");
+      }
       if (busyOptions.areGiven()) {
         if (clusterFile != null || !planOptions.faults().isEmpty()) {
           throw new RunFailed(
@@ -126,6 +137,8 @@ public final class BenchCommand implements Callable<Integer> {
                 run.execute(
                     cluster,
                     gb == 0 ? WIDE_CLUSTER_GB : gb,
+                    // Another release may not know the field.
+                    Objects.requireNonNullElse(listCopies, launcher == null ? 2 : 1),
                     Duration.ofSeconds(plan.warmUpS()),
                     () -> hasTraffic(cluster.clusterFile(), plan)));
       }
@@ -136,13 +149,24 @@ public final class BenchCommand implements Callable<Integer> {
                   plan,
                   progress,
                   (cluster, gb) -> {
-                    cluster.up(gb == 0 ? List.of() : List.of("--memory-gb", Long.toString(gb)));
+                    cluster.up(upOptions(gb));
                     return run(cluster.clusterFile(), cluster, plan, progress);
                   }));
     } catch (RunFailed e) {
       progress.say("bench failed: " + e.getMessage());
       return 2;
     }
+  }
+
+  private List<String> upOptions(long gb) {
+    List<String> options = new ArrayList<>();
+    if (gb != 0) {
+      options.addAll(List.of("--memory-gb", Long.toString(gb)));
+    }
+    if (listCopies != null) {
+      options.addAll(List.of("--list-copies", listCopies.toString()));
+    }
+    return options;
   }
 
   /** The work starts the cluster, with so many GiB or with 0 for the default. */

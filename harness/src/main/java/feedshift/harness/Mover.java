@@ -101,6 +101,18 @@ final class Mover {
     admin.onNodes("evict", roles -> roles.contains("row"));
   }
 
+  /** How many list copies a shard has now, on average. A spare that did not fit is not counted. */
+  double listCopies(ClusterFile cluster) {
+    List<String> lists = cluster.withRole("list").stream().map(ClusterFile.Node::name).toList();
+    double mean =
+        admin.shards().stream()
+            .mapToLong(shard ->
+                shard.path("holders").valueStream().map(JsonNode::asString).filter(lists::contains).count())
+            .average()
+            .orElse(0);
+    return Math.round(100 * mean) / 100.0;
+  }
+
   /** The home-feed entries that verification counted in one data center. */
   long entries() {
     return admin

@@ -37,6 +37,7 @@ final class Script {
   private Usage usage;
   private int second;
   private long entries;
+  private double listCopies;
   private @Nullable Growth growth;
   private double moveS = Double.NaN;
   private double rollbackS = Double.NaN;
@@ -71,6 +72,7 @@ final class Script {
 
   Outcome outcome() {
     ObjectNode more = Json.MAPPER.createObjectNode();
+    more.put("list_copies", listCopies);
     more.putPOJO("lost_nodes", nodes.lost()).set("per_node", nodes.byRoles());
     if (!heavySenders.figures().isEmpty()) {
       more.set("heavy_senders", heavySenders.figures());
@@ -125,6 +127,7 @@ final class Script {
   }
 
   private void move() {
+    listCopies = mover.listCopies(rig.cluster());
     moveS = mover.move(plan.throttle());
     entries = mover.entries();
     rig.progress().say("  moved and verified %,d entries in %.1f s".formatted(entries, moveS));

@@ -79,10 +79,10 @@ final class Overlap {
         seed,
         Shape::drawSmall,
         config ->
-            procedures.contains(Procedure.JOIN)
+            Pairing.drawn(seed, procedures.contains(Procedure.JOIN)
                 ? config.withNodes(
                     config.nodes().stream().filter(node -> node.dc() == Dc.EAST).toList())
-                : config,
+                : config),
         trial -> new Overlap(trial, procedures).play());
   }
 

@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ public final class LocalPlan {
   private static final int MOST_GATEWAY_HEAP_MB = 1536;
   private static final int MOST_LOG_CACHE_MB = 320;
   private static final int MOST_ROW_CACHE_MB = 1792;
+
+  /** With less, the two further processes would take too much of the memory and the cores. */
+  private static final int LEAST_GB_FOR_TWO_LIST_NODES = 16;
 
   /** Like nodes of one data center. Each gets memory in proportion to its weight. */
   private record Group(String name, int count, int weight, List<Role> roles) {}
@@ -43,12 +48,24 @@ public final class LocalPlan {
   /** A new cluster, which has no ports or folders until it is {@link #placed}. */
   public static ClusterConfig create(
       @Nullable Integer shards, @Nullable Integer partitions, @Nullable Double memoryGb) {
+    return create(shards, partitions, memoryGb, null);
+  }
+
+  /** The same with a chosen number of list copies. Each copy has a list node. */
+  public static ClusterConfig create(
+      @Nullable Integer shards,
+      @Nullable Integer partitions,
+      @Nullable Double memoryGb,
+      @Nullable Integer listCopies) {
+    double gb = memoryGb == null ? defaultMemoryGb() : memoryGb;
+    int lists = Objects.requireNonNullElse(listCopies, gb >= LEAST_GB_FOR_TWO_LIST_NODES ? 2 : 1);
     List<Node> nodes = new ArrayList<>();
     for (Dc dc : Dc.values()) {
       for (Group group : GROUPS) {
-        for (int i = 1; i <= group.count(); i++) {
+        int count = group.roles().contains(Role.LIST) ? lists : group.count();
+        for (int i = 1; i <= count; i++) {
           String name = dc + "-" + group.name() + "-" + i;
-          // The one list node applies every event, so its threads set the speed of an import.
+          // A list node applies every event, so its threads set the speed of an import.
           int cores = group.roles().contains(Role.LIST) && CORES >= 16 ? CORES / 4 : CORES / 8;
           nodes.add(Node.unplaced(name, dc, group.roles(), Math.clamp(cores, 1, 8), 0));
         }
@@ -67,15 +84,16 @@ public final class LocalPlan {
                 DeployPlanner.INJECTED_LIST_MICROS,
                 DeployPlanner.INJECTED_ROW_MICROS,
                 nodes)
+            .withListCopies(lists)
             .withId(Secrets.next());
-    return resized(config, memoryGb == null ? defaultMemoryGb() : memoryGb);
+    return resized(config, gb);
   }
 
   /** A new cluster whose other nodes share the list nodes' memory. */
   public static ClusterConfig withoutListNodes(ClusterConfig config) {
     List<Node> others =
         config.nodes().stream().filter(node -> !node.roles().contains(Role.LIST)).toList();
-    return resized(config.withNodes(others), totalMb(config) / 1024.0);
+    return resized(config.withNodes(others).withListCopies(1), totalMb(config) / 1024.0);
   }
 
   public static boolean isLocal(ClusterConfig config) {
@@ -109,13 +127,20 @@ public final class LocalPlan {
    * too.
    */
   public static ClusterConfig resized(ClusterConfig config, double memoryGb) {
-    double mbPerWeight =
-        1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
-    ClusterConfig byWeight = changed(config, n -> withMemory(n, (int) (mbPerWeight * weight(n))));
+    ToDoubleFunction<Node> weight = n -> weight(n) * part(config, n);
+    double mbPerWeight = 1024 * memoryGb / config.nodes().stream().mapToDouble(weight).sum();
+    ClusterConfig byWeight =
+        changed(config, n -> withMemory(n, (int) (mbPerWeight * weight.applyAsDouble(n))));
     ClusterConfig capped = changed(byWeight, LocalPlan::capped);
-    long shares = config.nodes().stream().mapToInt(LocalPlan::sharesOfSpare).sum();
-    int spareMb = (int) ((totalMb(byWeight) - totalMb(capped)) / shares);
-    return changed(capped, n -> n.withHeapMb(n.heapMb() + sharesOfSpare(n) * spareMb));
+    ToIntFunction<Node> shares = n -> (int) (sharesOfSpare(n) * part(config, n));
+    int spareMb =
+        (totalMb(byWeight) - totalMb(capped)) / config.nodes().stream().mapToInt(shares).sum();
+    return changed(capped, n -> n.withHeapMb(n.heapMb() + shares.applyAsInt(n) * spareMb));
+  }
+
+  /** A pair of list nodes has the memory of one, since spare copies take only what is left. */
+  private static double part(ClusterConfig config, Node node) {
+    return node.roles().contains(Role.LIST) ? 1.0 / config.listCopiesOrDefault() : 1;
   }
 
   /** A list node touches only what its data takes, so it can be given more. */
@@ -124,7 +149,7 @@ public final class LocalPlan {
   }
 
   private static Node capped(Node node) {
-    if (node.roles().contains(Role.GATEWAY)) {
+    if (node.roles().contains(Role.GATEWAY) || node.roles().equals(List.of(Role.CONTROL))) {
       return node.withHeapMb(Math.min(node.heapMb(), MOST_GATEWAY_HEAP_MB));
     }
     int mostMb = node.roles().contains(Role.ROW) ? MOST_ROW_CACHE_MB : MOST_LOG_CACHE_MB;

@@ -16,6 +16,7 @@ import feedshift.core.config.LogPlan;
 import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
 import feedshift.core.placement.Balancer;
+import feedshift.core.placement.ListPairs;
 import feedshift.core.placement.ZoneRisk;
 import feedshift.gateway.routing.Hubs;
 import java.nio.file.Path;
@@ -165,6 +166,24 @@ class ZonesTest {
     for (int shard = layout.sharding().feedShards(); shard < layout.shards(); shard++) {
       int[] copies = layout.listNodes(Dc.EAST, shard);
       assertThat(zonesOf(layout, copies).stream().distinct()).hasSize(Math.min(copies.length, 3));
+    }
+  }
+
+  @Test
+  void everyListShardHasACopyOutsideAnyOneZoneOnceThereAreTwoListNodes() {
+    for (int machines = 16; machines <= 120; machines++) {
+      Layout layout = new Layout(deploy(zoneByZone(machines)));
+      for (int shard = 0; shard < layout.shards(); shard++) {
+        int[] copies =
+            IntStream.concat(
+                    IntStream.of(layout.listNodes(Dc.EAST, shard)),
+                    IntStream.of(ListPairs.spareNode(layout, Dc.EAST, shard)))
+                .filter(node -> node != ListPairs.NOBODY)
+                .toArray();
+        assertThat(zonesOf(layout, copies).stream().distinct())
+            .as("shard %d on %d machines", shard, machines)
+            .hasSizeGreaterThan(1);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package feedshift.core.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.placement.ListPairs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,6 +66,25 @@ class LayoutTest {
   void aNodeWithContentGetsFewerFeedsUnlessTheFileIsOfFormat1() {
     assertThat(listNodesByShard(1)).containsExactly(0, 1, 0, 1, 0, 1, 0, 0);
     assertThat(listNodesByShard(2)).containsExactly(1, 1, 0, 1, 0, 1, 0, 0);
+  }
+
+  @Test
+  void eachListNodeIsOfferedTheSparesOfOneOtherAndNoneWithoutTheSetting() {
+    for (int count = 1; count <= 9; count++) {
+      Layout plain = layout(count, 1, 18);
+      Layout paired = new Layout(plain.config().withListCopies(2));
+      Map<Integer, Integer> partners = new HashMap<>();
+      for (int shard = 0; shard < 18; shard++) {
+        assertThat(ListPairs.spareNode(plain, Dc.WEST, shard)).isEqualTo(ListPairs.NOBODY);
+        int own = paired.listNode(Dc.WEST, shard);
+        int spare = ListPairs.spareNode(paired, Dc.WEST, shard);
+        assertThat(own).isEqualTo(plain.listNode(Dc.WEST, shard)).isNotEqualTo(spare);
+        assertThat(partners.computeIfAbsent(own, _ -> spare)).isEqualTo(spare);
+      }
+      assertThat(partners.values())
+          .containsExactlyInAnyOrderElementsOf(
+              count == 1 ? List.of(ListPairs.NOBODY) : partners.keySet());
+    }
   }
 
   private static int[] listNodesByShard(int format) {

@@ -32,7 +32,7 @@ import picocli.CommandLine.ParseResult;
 public final class BusyRun {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Set<String> OWN_OPTIONS =
-      Set.of(BusyOptions.STARVE, BusyOptions.TRACE, "--memory-gb", "--out");
+      Set.of(BusyOptions.STARVE, BusyOptions.TRACE, "--memory-gb", "--list-copies", "--out");
 
   private final Steal steal;
   private final long seed;
@@ -48,9 +48,9 @@ public final class BusyRun {
 
   /** Returns the exit code of the first generator, which has printed the result. */
   public int execute(
-      LocalCluster cluster, long memoryGb, Duration warmUp, BooleanSupplier hasTraffic) {
+      LocalCluster cluster, long memoryGb, int listCopies, Duration warmUp, BooleanSupplier hasTraffic) {
     Runtime.getRuntime().addShutdownHook(new Thread(this::endGenerators));
-    WideCluster.write(cluster.clusterFile());
+    WideCluster.write(cluster.clusterFile(), listCopies);
     cluster.up(List.of("--memory-gb", Long.toString(memoryGb)));
     try {
       Map<Machine, ProcessHandle> processes = nodesOf(cluster);

@@ -42,13 +42,16 @@ final class WideCluster {
   }
 
   /** {@code local up} then chooses the ports, and shares out the memory. */
-  static void write(Path file) {
+  static void write(Path file, int listCopies) {
     ObjectNode cluster = JsonMapper.shared().createObjectNode().put("format", 3);
     for (String secret : List.of("id", "app_token", "admin_token", "secret")) {
       cluster.put(secret, UUID.randomUUID().toString());
     }
     cluster.put("partitions", 4).put("shards", 16).put("row_copies", 3).put("cut_interval_ms", 50);
     cluster.put("list_latency_micros", 200).put("row_latency_micros", 2000);
+    if (listCopies > 1) {
+      cluster.put("list_copies", listCopies);
+    }
     ArrayNode nodes = cluster.putArray("nodes");
     for (Machine machine : machines()) {
       if (!machine.role().equals(Machine.LOAD)) {

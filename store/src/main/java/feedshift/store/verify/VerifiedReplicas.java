@@ -49,7 +49,7 @@ public final class VerifiedReplicas {
     return isAwaited;
   }
 
-  /** The list store has one copy, so one that serves cannot wait for a comparison. */
+  /** A list copy may be the only one, so it cannot wait for a comparison. */
   private static boolean isWanting(ShardReplica copy, ShardPlan plan) {
     return plan.rowsAreRead() && !copy.isVouched && !(copy.store instanceof ListStore);
   }

@@ -3,7 +3,15 @@ package feedshift.core.placement;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
+import feedshift.core.config.Zones;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places the spare list copies. Neighbours in the cluster file form pairs, and each may hold a
@@ -28,6 +36,25 @@ public final class ListPairs {
     return own.length != 1 || nodes.length < 2
         ? NOBODY
         : nodes[partnerOf(Arrays.binarySearch(nodes, own[0]), nodes.length)];
+  }
+
+  /**
+   * An order in which pairs span two zones, as far as the zones' sizes allow. The zones take turns,
+   * which leaves the largest one's last nodes side by side. Those change places with earlier ones.
+   */
+  public static <T> List<T> arrange(List<T> nodes, Function<T, ? extends @Nullable Object> zoneOf) {
+    List<T> order = new ArrayList<>(Zones.inTurn(nodes, zoneOf));
+    for (int pair = order.size() - 2; pair > 0; pair -= 2) {
+      Object zone = zoneOf.apply(order.get(pair));
+      IntPredicate isInZone = place -> Objects.equals(zone, zoneOf.apply(order.get(place)));
+      for (int other = pair - 1; other >= 0 && isInZone.test(pair) && isInZone.test(pair + 1); other--) {
+        int partner = partnerOf(other, order.size());
+        if (!isInZone.test(other) && !isInZone.test(partner) && partnerOf(partner, order.size()) == other) {
+          Collections.swap(order, other, pair);
+        }
+      }
+    }
+    return order;
   }
 
   private static int partnerOf(int place, int count) {

@@ -145,7 +145,12 @@ final class Mover {
     double mean =
         admin.shards().stream()
             .mapToLong(shard ->
-                shard.path("holders").valueStream().map(JsonNode::asString).filter(lists::contains).count())
+                shard
+                    .path("holders")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .filter(lists::contains)
+                    .count())
             .average()
             .orElse(0);
     return Math.round(100 * mean) / 100.0;

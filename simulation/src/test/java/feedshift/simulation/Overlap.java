@@ -79,10 +79,12 @@ final class Overlap {
         seed,
         Shape::drawSmall,
         config ->
-            Pairing.drawn(seed, procedures.contains(Procedure.JOIN)
-                ? config.withNodes(
-                    config.nodes().stream().filter(node -> node.dc() == Dc.EAST).toList())
-                : config),
+            Pairing.drawn(
+                seed,
+                procedures.contains(Procedure.JOIN)
+                    ? config.withNodes(
+                        config.nodes().stream().filter(node -> node.dc() == Dc.EAST).toList())
+                    : config),
         trial -> new Overlap(trial, procedures).play());
   }
 

@@ -47,9 +47,13 @@ public final class ListPairs {
     for (int pair = order.size() - 2; pair > 0; pair -= 2) {
       Object zone = zoneOf.apply(order.get(pair));
       IntPredicate isInZone = place -> Objects.equals(zone, zoneOf.apply(order.get(place)));
-      for (int other = pair - 1; other >= 0 && isInZone.test(pair) && isInZone.test(pair + 1); other--) {
+      for (int other = pair - 1;
+          other >= 0 && isInZone.test(pair) && isInZone.test(pair + 1);
+          other--) {
         int partner = partnerOf(other, order.size());
-        if (!isInZone.test(other) && !isInZone.test(partner) && partnerOf(partner, order.size()) == other) {
+        if (!isInZone.test(other)
+            && !isInZone.test(partner)
+            && partnerOf(partner, order.size()) == other) {
           Collections.swap(order, other, pair);
         }
       }

@@ -48,7 +48,11 @@ public final class BusyRun {
 
   /** Returns the exit code of the first generator, which has printed the result. */
   public int execute(
-      LocalCluster cluster, long memoryGb, int listCopies, Duration warmUp, BooleanSupplier hasTraffic) {
+      LocalCluster cluster,
+      long memoryGb,
+      int listCopies,
+      Duration warmUp,
+      BooleanSupplier hasTraffic) {
     Runtime.getRuntime().addShutdownHook(new Thread(this::endGenerators));
     WideCluster.write(cluster.clusterFile(), listCopies);
     cluster.up(List.of("--memory-gb", Long.toString(memoryGb)));

@@ -187,6 +187,8 @@ final class StepPlanner {
 
   /** Whether the cut has this store serve the copy's shard, and the copy is no spare. */
   boolean serves(ShardReplica copy, Cut cut) {
-    return !node.isBuildingView() && !node.isSpare(copy.shard) && Role.servingIn(cut.epochs()[copy.shard]) == node.role();
+    return !node.isBuildingView()
+        && !node.isSpare(copy.shard)
+        && Role.servingIn(cut.epochs()[copy.shard]) == node.role();
   }
 }

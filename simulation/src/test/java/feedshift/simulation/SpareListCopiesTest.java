@@ -48,7 +48,7 @@ class SpareListCopiesTest {
       cluster.start(node);
       cluster.awaitReady(Duration.ofSeconds(30));
       world.runFor(Duration.ofSeconds(1));
-      assertThat(liveListCopies()).isEqualTo(2 * shape.shards());
+      assertThat(liveListCopies()).isEqualTo(2L * shape.shards());
     }
     assertThat(reads).hasSizeGreaterThan(100).allMatch(took -> took.toMillis() < 30);
   }
@@ -82,12 +82,12 @@ class SpareListCopiesTest {
   void finishFreesBothCopiesAndARollbackBuildsBoth() {
     post(AUTHORS);
     operator.reach("start", "moved");
-    assertThat(liveListCopies()).isEqualTo(2 * shape.shards());
+    assertThat(liveListCopies()).isEqualTo(2L * shape.shards());
     operator.reach("finish", "finished");
     assertThat(liveListCopies()).isZero();
     operator.reach("rollback", "idle");
     world.runFor(Duration.ofSeconds(5));
-    assertThat(liveListCopies()).isEqualTo(2 * shape.shards());
+    assertThat(liveListCopies()).isEqualTo(2L * shape.shards());
   }
 
   @Test

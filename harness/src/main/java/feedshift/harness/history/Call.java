@@ -35,6 +35,8 @@ public record Call(
   public static final String STATUS_PATH = "/v1/admin/migration";
   public static final String EXPORT_PATH = "/v1/admin/export";
   static final String PAST_HOT_SETS = "gather=unbatched";
+  static final String STREAM_PATH = "/v1/stream";
+  static final String EVENT_STREAM = "text/event-stream";
   static final String SESSION_HEADER = "feedshift-session";
 
   public Call(
@@ -73,8 +75,16 @@ public record Call(
     return path.contains(PAST_HOT_SETS);
   }
 
+  public boolean isWatch() {
+    return headers.containsValue(EVENT_STREAM);
+  }
+
+  boolean isForStream() {
+    return path.startsWith(STREAM_PATH);
+  }
+
   public boolean needsAdminToken() {
-    return path.startsWith("/v1/admin") || passesHotSets();
+    return path.startsWith("/v1/admin") || isForStream() || passesHotSets();
   }
 
   Call inSession(long user, String token) {

@@ -26,8 +26,9 @@ export class Checks {
 
   /** Begins the checks that are due, and waits for none. */
   beginDue(): void {
+    const anyAsksForRelief = this.near.some((gateway) => gateway.asksForRelief);
     for (const gateway of this.near) {
-      if (gateway.takeDueCheck()) {
+      if (gateway.takeDueCheck(anyAsksForRelief)) {
         // Without an answer, the gateway's last word stands.
         this.ask(gateway, "/healthz", TIMEOUT_MS).catch(() => {});
       }

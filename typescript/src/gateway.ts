@@ -1,8 +1,10 @@
 export type Traffic = "reads" | "writes";
 
+export const FULL_WEIGHT = 100;
+
 const SHUNNED_MS = 10_000;
 const ASK_BACK_AFTER_MS = 7000;
-const ASK_AVOIDED_AFTER_MS = 500;
+const ASK_IN_TROUBLE_AFTER_MS = 500;
 const ASK_OTHERS_AFTER_MS = 10_000;
 
 // These weights are the Java client's, and were chosen in journal/runs/what-a-page-waits-for.md.
@@ -17,7 +19,7 @@ const FADING_MS = 1000;
 export class Gateway {
   readonly url: string;
   openWrites = 0;
-  asksToBeAvoided = false;
+  weights: Record<Traffic, number> = { reads: FULL_WEIGHT, writes: FULL_WEIGHT };
   private serves: string | null = null;
   private heardAt = 0;
   private failedAt = -Infinity;
@@ -42,7 +44,12 @@ export class Gateway {
     return performance.now() - this.failedAt < SHUNNED_MS;
   }
 
-  takes(traffic: Traffic): boolean {
+  /** Whether it wants less than a full share of the requests that it is meant for. */
+  get asksForRelief(): boolean {
+    return this.weights[this.isMeantFor("reads") ? "reads" : "writes"] < FULL_WEIGHT;
+  }
+
+  isMeantFor(traffic: Traffic): boolean {
     return this.serves === null || this.serves === traffic;
   }
 
@@ -64,16 +71,27 @@ export class Gateway {
 
   heard(headers: Headers): void {
     this.serves = headers.get("Feedshift-Serves");
-    this.asksToBeAvoided = headers.has("Feedshift-Avoid");
+    const named = /^reads=(\d{1,3}), ?writes=(\d{1,3})\b/.exec(
+      headers.get("Feedshift-Weights") ?? "",
+    );
+    // A gateway before release 0.11.0 names no weights, and wants a full share or none.
+    const implied = (traffic: Traffic) =>
+      this.isMeantFor(traffic) && !headers.has("Feedshift-Avoid") ? FULL_WEIGHT : 0;
+    this.weights = named
+      ? { reads: Number(named[1]), writes: Number(named[2]) }
+      : { reads: implied("reads"), writes: implied("writes") };
     this.heardAt = performance.now();
   }
 
-  /** A gateway that gets no requests must be asked, or it could never say that it wants some. */
-  takeDueCheck(): boolean {
+  /**
+   * A gateway that gets no requests must be asked, or it could never say that it wants some. That is
+   * likely only while one of them asks for relief.
+   */
+  takeDueCheck(anyAsksForRelief: boolean): boolean {
     const silence = performance.now() - this.heardAt;
-    const isDue = this.asksToBeAvoided
-      ? silence > ASK_AVOIDED_AFTER_MS
-      : this.serves !== null && silence > ASK_OTHERS_AFTER_MS;
+    const isDue =
+      Math.min(this.weights.reads, this.weights.writes) < FULL_WEIGHT &&
+      silence > (anyAsksForRelief ? ASK_IN_TROUBLE_AFTER_MS : ASK_OTHERS_AFTER_MS);
     if (isDue) {
       this.heardAt = performance.now();
     }

@@ -60,6 +60,24 @@ test("each kind of request goes to the gateways that ask for it", async () => {
   assert.equal(calls.map(({ url }) => url.host).join(""), "ccca");
 });
 
+test("writes follow the weights, also to gateways that are meant for reads", async () => {
+  const says = {
+    a: { "Feedshift-Serves": "writes", "Feedshift-Weights": "reads=0, writes=0" },
+    b: { "Feedshift-Serves": "reads", "Feedshift-Weights": "reads=100, writes=100" },
+    c: { "Feedshift-Serves": "reads", "Feedshift-Weights": "reads=100, writes=20" },
+  };
+  const gateways = Object.keys(says).map((host) => `http://${host}/`);
+  const { client, seen } = scripted(({ url }) => ({ headers: says[url.host] }), { gateways });
+  await Promise.all(times(3, () => client.session().save(follow(1))));
+  for (let i = 0; i < 1000; i++) {
+    await client.session().save(follow(1));
+  }
+  const writes = seen.slice(3).filter(({ url }) => url.pathname === "/v1/events");
+  const at = (host) => writes.filter(({ url }) => url.host === host).length;
+  assert.equal(at("a"), 0);
+  assert.ok(at("c") > 40 && at("c") < 250, `c took ${at("c")}`);
+});
+
 test("a frozen gateway does not hold a read until its timeout", async () => {
   let thaw;
   const frozen = new Promise((resolve) => {

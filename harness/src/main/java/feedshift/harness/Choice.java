@@ -1,15 +1,16 @@
 package feedshift.harness;
 
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /** Which of a data center's gateways a {@link Client} prefers. They are known by their places. */
 interface Choice {
   /** Prefers none. */
   Choice ANY = new Choice() {};
 
-  /** The lowest is the best. */
-  default int rank(int gateway) {
-    return 0;
+  /** Each gateway's rank for one request. The lowest is the best. */
+  default IntUnaryOperator ranks() {
+    return _ -> 0;
   }
 
   /** How many of so many gateways are meant for these requests. */

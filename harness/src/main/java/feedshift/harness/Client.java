@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -75,10 +76,11 @@ final class Client {
     int best = -1;
     int bestRank = Integer.MAX_VALUE;
     long bestCost = Long.MAX_VALUE;
+    IntUnaryOperator ranks = choice.ranks();
     for (int step = 1; step <= pools.size(); step++) {
       int gateway = (turn + step) % pools.size();
       GatewayPool pool = pools.get(gateway);
-      int rank = choice.rank(gateway);
+      int rank = ranks.applyAsInt(gateway);
       if (rank > 0 && choice.isDueACheck(gateway)) {
         greet(gateway);
       }

@@ -2,8 +2,9 @@ package feedshift.harness;
 
 import feedshift.client.balance.Balancer;
 import feedshift.harness.Measurements.Metric;
-import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The Java client's choice of gateways, for one kind of live traffic. A machine's lanes share it.
@@ -11,14 +12,14 @@ import java.util.function.Consumer;
 record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic) implements Choice {
   @Override
   @SuppressWarnings("EnumOrdinal") // the ranks are in order
-  public int rank(int gateway) {
-    return balancer().ranks(traffic).get(gateway).ordinal();
+  public IntUnaryOperator ranks() {
+    List<Balancer.Rank> ranks = balancer().ranks(traffic);
+    return gateway -> ranks.get(gateway).ordinal();
   }
 
   @Override
   public int sharers(int gateways) {
-    return gateways
-        - Collections.frequency(balancer().ranks(traffic), Balancer.Rank.MEANT_FOR_OTHERS);
+    return Math.max(1, balancer().meantFor(traffic));
   }
 
   @Override

@@ -1,8 +1,11 @@
 package feedshift.client.balance;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -10,9 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ranks one data center's gateways, which it knows by number, for reads and for writes. It passes
- * over those that ask for it, and those whose reads are much slower than the others'. But it leaves
- * out at most a third, so that the rest can carry the load. Thread-safe.
+ * Ranks one data center's gateways, which it knows by number, for reads and for writes. Each is
+ * preferred for as large a share of the requests as its weight says. One whose reads are much slower
+ * than the others' is passed over, as long as the rest can carry the load. Thread-safe.
  */
 public final class Balancer {
   /** A kind of request, which may have gateways of its own. */
@@ -20,7 +23,7 @@ public final class Balancer {
     READS("reads"),
     WRITES("writes");
 
-    private final String word;
+    final String word;
 
     Traffic(String word) {
       this.word = word;
@@ -34,11 +37,8 @@ public final class Balancer {
     MEANT_FOR_OTHERS
   }
 
-  private static final String SERVES_HEADER = "Feedshift-Serves";
-  private static final String AVOID_HEADER = "Feedshift-Avoid";
-
   private static final long REVIEW_EVERY = Duration.ofMillis(20).toNanos();
-  private static final long ASK_AVOIDED_AFTER = Duration.ofMillis(500).toNanos();
+  private static final long ASK_IN_TROUBLE_AFTER = Duration.ofMillis(500).toNanos();
   private static final long ASK_OTHERS_AFTER = Duration.ofSeconds(10).toNanos();
 
   private static final double SLOW_FACTOR = 1.5;
@@ -49,8 +49,7 @@ public final class Balancer {
   private static final class Gateway {
     final Tail tail = new Tail();
     final ReadCost cost;
-    @Nullable String serves;
-    boolean asksToBeAvoided;
+    Wish wish = Wish.ANY;
     boolean isDown;
     long heardAt;
 
@@ -63,39 +62,61 @@ public final class Balancer {
     Gateway(long now) {
       cost = new ReadCost(now);
     }
-
-    boolean takes(Traffic traffic) {
-      return serves == null || serves.equals(traffic.word);
-    }
   }
-
-  private record Ranks(long at, List<Rank> reads, List<Rank> writes) {}
 
   private final List<Gateway> gateways;
   private final LongSupplier clock;
-  private volatile @Nullable Ranks ranks;
+  private final SplittableRandom random;
+  private long reviewedAt;
+  private int[] readWeights;
+  private int[] writeWeights;
 
   /** The clock counts nanoseconds. */
   public Balancer(int count, LongSupplier clock) {
     gateways = Stream.generate(() -> new Gateway(clock.getAsLong())).limit(count).toList();
     this.clock = clock;
+    reviewedAt = clock.getAsLong();
+    random = new SplittableRandom(reviewedAt);
+    readWeights = weights(Traffic.READS);
+    writeWeights = weights(Traffic.WRITES);
   }
 
-  /** Each gateway's rank. */
-  public List<Rank> ranks(Traffic traffic) {
-    Ranks known = ranks;
+  /** Each gateway's rank for one request. It is drawn by the weights, so ask anew for each. */
+  public synchronized List<Rank> ranks(Traffic traffic) {
     long now = clock.getAsLong();
-    if (known == null || now - known.at >= REVIEW_EVERY) {
-      known = review(now);
+    if (now - reviewedAt >= REVIEW_EVERY) {
+      reviewedAt = now;
+      restSlowGateways(now);
+      readWeights = weights(Traffic.READS);
+      writeWeights = weights(Traffic.WRITES);
     }
-    return traffic == Traffic.READS ? known.reads : known.writes;
+    int[] weights = traffic == Traffic.READS ? readWeights : writeWeights;
+    int heaviest = 1;
+    for (int number = 0; number < weights.length; number++) {
+      heaviest = Math.max(heaviest, gateways.get(number).isDown ? 0 : weights[number]);
+    }
+    List<Rank> ranks = new ArrayList<>(weights.length);
+    for (int number = 0; number < weights.length; number++) {
+      if (random.nextInt(heaviest) < weights[number]) {
+        ranks.add(Rank.PREFERRED);
+      } else if (weights[number] > 0 || gateways.get(number).wish.isMeantFor(traffic)) {
+        ranks.add(Rank.PASSED_OVER);
+      } else {
+        ranks.add(Rank.MEANT_FOR_OTHERS);
+      }
+    }
+    return ranks;
+  }
+
+  /** How many gateways the cluster file means for these requests. */
+  public synchronized int meantFor(Traffic traffic) {
+    return (int) gateways.stream().filter(it -> it.wish.isMeantFor(traffic)).count();
   }
 
   /** Takes note of any answer's headers, which are given by name. */
   public synchronized void heard(int number, UnaryOperator<@Nullable String> headers) {
     Gateway gateway = gateways.get(number);
-    gateway.serves = headers.apply(SERVES_HEADER);
-    gateway.asksToBeAvoided = headers.apply(AVOID_HEADER) != null;
+    gateway.wish = Wish.of(headers);
     gateway.heardAt = clock.getAsLong();
   }
 
@@ -127,26 +148,22 @@ public final class Balancer {
 
   /**
    * Whether the caller is to make any call to the gateway now, and pass on the headers. A gateway
-   * that gets no requests has no other way to say that it wants them again.
+   * that gets no requests has no other way to say that it wants some. That is likely only while one
+   * of them asks for relief.
    */
   public synchronized boolean isDueACheck(int number) {
     Gateway gateway = gateways.get(number);
     long now = clock.getAsLong();
+    long silence = now - gateway.heardAt;
     boolean isDue =
-        gateway.asksToBeAvoided
-            ? now - gateway.heardAt > ASK_AVOIDED_AFTER
-            : gateway.serves != null && now - gateway.heardAt > ASK_OTHERS_AFTER;
+        !gateway.wish.equals(Wish.ANY)
+            && (silence > ASK_OTHERS_AFTER
+                || (silence > ASK_IN_TROUBLE_AFTER
+                    && gateways.stream().anyMatch(it -> it.wish.asksForRelief())));
     if (isDue) {
       gateway.heardAt = now;
     }
     return isDue;
-  }
-
-  private synchronized Ranks review(long now) {
-    restSlowGateways(now);
-    Ranks fresh = new Ranks(now, rank(Traffic.READS), rank(Traffic.WRITES));
-    ranks = fresh;
-    return fresh;
   }
 
   /** Each rest ends with a trial on real reads, so one that fails again rests twice as long. */
@@ -156,7 +173,7 @@ public final class Balancer {
         gateway.restsFor = 0;
         gateway.tail.clear();
       }
-      if (gateway.isDown || gateway.asksToBeAvoided || !gateway.takes(Traffic.READS)) {
+      if (gateway.isDown || gateway.wish.reads() == 0) {
         gateway.tail.clear();
       }
     }
@@ -176,29 +193,46 @@ public final class Balancer {
     }
   }
 
-  /** A write's time depends on its size and on the throttle, so only reads are judged by it. */
-  private List<Rank> rank(Traffic traffic) {
-    List<Gateway> pool = gateways.stream().filter(it -> it.takes(traffic)).toList();
-    long up = pool.stream().filter(it -> !it.isDown).count();
-    int needed = Math.max(1, pool.size() - Math.max(1, pool.size() / 3));
-    List<Gateway> passedOver =
-        pool.stream()
-            .filter(it -> !it.isDown)
-            .filter(it -> it.asksToBeAvoided || (traffic == Traffic.READS && it.restsFor > 0))
-            .sorted(
-                Comparator.<Gateway, Boolean>comparing(it -> it.asksToBeAvoided)
-                    .thenComparingLong(it -> it.restsFor)
-                    .reversed())
-            .limit(Math.max(0, up - needed))
-            .toList();
-    return IntStream.range(0, gateways.size())
-        .mapToObj(gateways::get)
-        .map(it -> {
-          if (it.takes(traffic) || up < needed) {
-            return passedOver.contains(it) ? Rank.PASSED_OVER : Rank.PREFERRED;
-          }
-          return Rank.MEANT_FOR_OTHERS;
-        })
+  /**
+   * The weights that the gateways ask for, with two corrections. This client may reach too few of
+   * them, or have old news, and then uses others too. And it may find one slow, which a write
+   * cannot show, since its time depends on its size and on the throttle.
+   */
+  private int[] weights(Traffic traffic) {
+    int meant = meantFor(traffic);
+    int needed = Math.max(1, meant - Math.max(1, meant / 3));
+    int[] weights = gateways.stream().mapToInt(it -> it.wish.weight(traffic)).toArray();
+    long lacking = needed - up().filter(number -> weights[number] > 0).count();
+    int[] recalled =
+        up().filter(number -> weights[number] == 0 && gateways.get(number).wish.isMeantFor(traffic))
+            .limit(Math.max(0, lacking))
+            .toArray();
+    Arrays.stream(recalled).forEach(number -> weights[number] = Wish.FULL);
+    if (recalled.length < lacking) {
+      // Gateways of the other kind all join at once, since each has its own load already.
+      Arrays.setAll(weights, number -> weights[number] == 0 ? Wish.FULL : weights[number]);
+    }
+    if (traffic == Traffic.READS) {
+      int spare = up().map(number -> weights[number]).sum() - needed * Wish.FULL;
+      for (Gateway slow : slowestFirst()) {
+        int number = gateways.indexOf(slow);
+        if (weights[number] <= spare) {
+          spare -= weights[number];
+          weights[number] = 0;
+        }
+      }
+    }
+    return weights;
+  }
+
+  private IntStream up() {
+    return IntStream.range(0, gateways.size()).filter(number -> !gateways.get(number).isDown);
+  }
+
+  private List<Gateway> slowestFirst() {
+    return gateways.stream()
+        .filter(it -> it.restsFor > 0 && !it.isDown)
+        .sorted(Comparator.comparingLong(it -> -it.restsFor))
         .toList();
   }
 }

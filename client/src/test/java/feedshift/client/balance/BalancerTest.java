@@ -99,6 +99,55 @@ class BalancerTest {
     assertThat(preferred(WRITES)).hasSize(GATEWAYS);
   }
 
+  @Test
+  void eachGatewayGetsAShareThatFollowsItsWeight() {
+    hear(1, Map.of("Feedshift-Weights", "reads=50, writes=50"));
+    hear(2, Map.of("Feedshift-Weights", "reads=10, writes=10", "Feedshift-Avoid", "true"));
+    int[] reads = read(20_000, any -> 8);
+    assertThat((double) reads[1] / reads[0]).isBetween(0.35, 0.6);
+    assertThat((double) reads[2] / reads[0]).isBetween(0.05, 0.15);
+  }
+
+  @Test
+  void writesLeaveTheirOwnGatewaysWhenThoseAreStarved() {
+    IntStream.range(0, 4).forEach(gateway -> hear(gateway, "reads", 100, 0));
+    IntStream.of(4, 5).forEach(gateway -> hear(gateway, "writes", 0, 100));
+    now += 1000 * MILLI;
+    assertThat(IntStream.range(0, 4).filter(balancer::isDueACheck)).isEmpty();
+
+    IntStream.of(4, 5).forEach(gateway -> hear(gateway, "writes", 0, 0));
+    assertThat(IntStream.range(0, 4).filter(balancer::isDueACheck)).hasSize(4);
+    IntStream.range(0, 4).forEach(gateway -> hear(gateway, "reads", 100, 100));
+    assertThat(preferred(WRITES)).containsExactly(0, 1, 2, 3);
+    assertThat(preferred(READS)).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void aSlowGatewayStaysInWhileTheOthersWantTooLittle() {
+    IntStream.of(0, 1, 2)
+        .forEach(gateway -> hear(gateway, Map.of("Feedshift-Weights", "reads=50, writes=50")));
+    read(900, gateway -> gateway == 5 ? 40 : usual());
+    assertThat(preferred(READS)).contains(5);
+  }
+
+  @Test
+  void weightsThatCannotBeReadCountAsAbsent() {
+    for (String header : List.of("", "reads=", "reads=-1, writes=0", "reads=0, writes=99999999999")) {
+      hear(1, Map.of("Feedshift-Weights", header));
+      assertThat(preferred(READS)).hasSize(GATEWAYS);
+    }
+  }
+
+  private void hear(int gateway, Map<String, String> headers) {
+    balancer.heard(gateway, headers::get);
+    now += 100 * MILLI;
+  }
+
+  private void hear(int gateway, String kind, int reads, int writes) {
+    String weights = "reads=" + reads + ", writes=" + writes;
+    hear(gateway, Map.of("Feedshift-Serves", kind, "Feedshift-Weights", weights));
+  }
+
   private double usual() {
     return 8 + random.nextExponential() * 2;
   }
@@ -148,11 +197,6 @@ class BalancerTest {
       open.add(new OpenRead(best, balancer.readBegan(best), endsAt, statusAt.applyAsInt(best)));
     }
     return counts;
-  }
-
-  private void hear(int gateway, Map<String, String> headers) {
-    balancer.heard(gateway, headers::get);
-    now += 100 * MILLI;
   }
 
   /** Reads 2,000 times a second, and counts each gateway's reads. */

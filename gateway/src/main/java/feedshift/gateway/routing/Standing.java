@@ -10,63 +10,90 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which requests this gateway wants, as it tells clients and load balancers. It answers all others
- * too. A starved gateway stands aside, but only while its peers are much better off and two in
- * three of them remain. So no balancer is ever left with too few. Thread-safe.
+ * How many reads and writes this gateway wants, as it tells clients and load balancers. It answers
+ * all others too. It compares its lateness with its peers', and takes its {@link Weights} from
+ * that. Thread-safe.
  */
 public final class Standing {
   public static final String READS = "reads";
   public static final String WRITES = "writes";
 
+  /** A load balancer that knows no weights leaves out a gateway whose weight is under this. */
+  public static final int SOME_SHARE = 25;
+
+  /** One that knows two grades gives half a share to a gateway whose weight is under this. */
+  public static final int FULL_SHARE = 75;
+
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
 
-  /** How late a gateway's loops run, in percent, or ran at their worst while it stands aside. */
+  /** How late a gateway's loops have run in the last seconds, in percent. */
   public record Health(int node, int percent, boolean isReady) {}
 
   static final Method<Method.None, Health> HEALTH =
       Method.of(119, "gateway_health", Method.None.class, Health.class);
-
-  private static final int STARVED_PERCENT = 10;
 
   /**
    * A gateway that must gather all its pages counts as this late, so it gives way to worse ones.
    */
   private static final int WARMING_PERCENT = 25;
 
-  private static final Duration REVIEW_EVERY = Duration.ofMillis(100);
+  private static final Duration REVIEW_EVERY = Duration.ofMillis(200);
   private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
-  /** A sample of this many keeps the messages flat in a large cluster. */
-  private static final int MOST_PEERS = 11;
+  /**
+   * Lateness is forgotten by half in two seconds. A gateway that was late because of its load then
+   * takes that load back by degrees.
+   */
+  private static final double KEPT_AT_EACH_REVIEW = 0.933;
 
-  private static final long FIRST_REST = Duration.ofSeconds(1).toNanos();
-  private static final long LONGEST_REST = Duration.ofSeconds(16).toNanos();
+  /** A sample of this many of each kind keeps the messages flat in a large cluster. */
+  private static final int MOST_PEERS = 12;
+
+  private static final long QUIET_AFTER_LOGGING = Duration.ofSeconds(30).toNanos();
+
+  /** {@code kind} is null if the cluster file has no gateways for writes. */
+  private record Wish(@Nullable String kind, int reads, int writes, String header) {
+    Wish(@Nullable String kind, int reads, int writes) {
+      this(kind, reads, writes, READS + "=" + reads + ", " + WRITES + "=" + writes);
+    }
+
+    static Wish byKind(@Nullable String kind) {
+      return new Wish(
+          kind, WRITES.equals(kind) ? 0 : Weights.FULL, READS.equals(kind) ? 0 : Weights.FULL);
+    }
+
+    boolean standsAside() {
+      return Math.max(reads, writes) < SOME_SHARE;
+    }
+  }
 
   private final Host host;
   private final Layout layout;
   private final Dc dc;
-  private volatile @Nullable String serves;
-  private volatile boolean isAside;
+  private volatile Wish wish;
+  private volatile double latePercent;
 
-  /** How starved it is. Without traffic it looks better, so a rest keeps the highest figure. */
-  private volatile int worst;
-
-  /** A gateway that never stands aside, until {@link #watch} is called. */
+  /** A gateway that goes by its kind alone, until {@link #watch} is called. */
   public Standing(Host host, Layout layout) {
     this.host = host;
     this.layout = layout;
     dc = layout.node(host.node()).dc();
-    serves = servesByFile();
+    wish = Wish.byKind(kindByFile());
   }
 
   /**
@@ -82,7 +109,7 @@ public final class Standing {
         HEALTH,
         (_, _) ->
             CompletableFuture.completedFuture(
-                new Health(host.node(), worst, isReady.getAsBoolean())));
+                new Health(host.node(), (int) latePercent, isReady.getAsBoolean())));
     GaugeWithCallback.builder()
         .name("feedshift_gateway_late_ratio")
         .help("The share of the last second in which the gateway's slowest loop ran over 3 ms late")
@@ -91,34 +118,44 @@ public final class Standing {
     GaugeWithCallback.builder()
         .name("feedshift_gateway_standing_aside")
         .help("1 while the gateway asks clients and load balancers to use the others")
-        .callback(to -> to.call(isAside ? 1 : 0))
+        .callback(to -> to.call(wish.standsAside() ? 1 : 0))
+        .register(host.metrics());
+    GaugeWithCallback.builder()
+        .name("feedshift_gateway_weight")
+        .help("The share of reads or writes that the gateway asks for, where 100 is a full share")
+        .labelNames("traffic")
+        .callback(to -> {
+          to.call(wish.reads, READS);
+          to.call(wish.writes, WRITES);
+        })
         .register(host.metrics());
     loop.execute(new Watch(loop, percent, isWarming)::review);
   }
 
   /** Gives the headers that every answer has. */
   public void addHeaders(BiConsumer<String, String> headers) {
-    String serves = this.serves;
-    if (serves != null) {
-      headers.accept("Feedshift-Serves", serves);
+    Wish now = wish;
+    headers.accept("Feedshift-Weights", now.header);
+    if (now.kind != null) {
+      headers.accept("Feedshift-Serves", now.kind);
     }
-    if (isAside) {
+    if (now.standsAside()) {
       headers.accept("Feedshift-Avoid", "true");
     }
   }
 
-  /** Why {@link #READS} or {@link #WRITES} should go elsewhere, or null. */
-  public @Nullable String whyNotFor(String traffic) {
-    String serves = this.serves;
-    if (serves != null && !serves.equals(traffic)) {
-      return "this gateway is meant for " + serves;
+  /** Why the weight for {@link #READS} or {@link #WRITES} is under the given one, or null. */
+  public @Nullable String whyNotFor(String traffic, int leastWeight) {
+    Wish now = wish;
+    if ((traffic.equals(READS) ? now.reads : now.writes) >= leastWeight) {
+      return null;
     }
-    return isAside
-        ? "this gateway is short of CPU or is filling its hot set, and the others are better off"
-        : null;
+    return now.kind != null && !now.kind.equals(traffic)
+        ? "this gateway is meant for " + now.kind
+        : "this gateway is short of CPU or is filling its hot set, and the others are better off";
   }
 
-  private @Nullable String servesByFile() {
+  private @Nullable String kindByFile() {
     if (layout.isWriteGateway(host.node())) {
       return WRITES;
     }
@@ -127,25 +164,24 @@ public final class Standing {
         : null;
   }
 
-  /** The gateways that would take over this one's requests, from the next in the file on. */
-  private int[] peers() {
-    int[] pool =
-        Arrays.stream(layout.nodes(dc, Role.GATEWAY))
-            .filter(node -> layout.isWriteGateway(node) == layout.isWriteGateway(host.node()))
-            .toArray();
-    int self = Arrays.binarySearch(pool, host.node());
-    int[] peers = new int[Math.min(pool.length - 1, MOST_PEERS)];
-    Arrays.setAll(peers, i -> pool[(self + 1 + i) % pool.length]);
-    return peers;
+  /** A sample of the gateways of one kind, from this one's place in the file on. */
+  private IntStream sample(boolean forWrites) {
+    int[] all = layout.nodes(dc, Role.GATEWAY);
+    int self = Math.max(0, Arrays.binarySearch(all, host.node()));
+    return IntStream.range(0, all.length)
+        .map(step -> all[(self + step) % all.length])
+        .filter(node -> layout.isWriteGateway(node) == forWrites)
+        .limit(MOST_PEERS);
   }
 
-  /** Decides on one loop. It calls no peer while this gateway is well. */
+  /** Decides on one loop. */
   private final class Watch {
     private final Loop loop;
     private final IntSupplier percent;
     private final BooleanSupplier isWarming;
-    private long restNanos;
-    private long restEndsAt;
+    private final Map<Integer, Health> heard = new HashMap<>();
+    private final Set<Integer> beingAsked = new HashSet<>();
+    private long quietUntil = host.nanoTime();
 
     Watch(Loop loop, IntSupplier percent, BooleanSupplier isWarming) {
       this.isWarming = isWarming;
@@ -154,74 +190,71 @@ public final class Standing {
     }
 
     void review() {
-      serves = servesByFile();
       int now = Math.max(percent.getAsInt(), isWarming.getAsBoolean() ? WARMING_PERCENT : 0);
-      boolean rests = isAside && host.nanoTime() - restEndsAt < 0;
-      worst = rests ? Math.max(worst, now) : now;
-      int[] peers = worst < STARVED_PERCENT ? new int[0] : peers();
-      if (peers.length == 0) {
-        decide(false);
-        return;
+      latePercent = Math.max(now, latePercent * KEPT_AT_EACH_REVIEW);
+      String kind = kindByFile();
+      if (kind == null && latePercent <= Weights.ON_TIME_PERCENT) {
+        // No figure of a peer could change its weights.
+        heard.clear();
+        wish = Wish.byKind(null);
+      } else {
+        int[] peers =
+            IntStream.concat(sample(false), sample(true))
+                .filter(node -> node != host.node())
+                .toArray();
+        Arrays.stream(peers).forEach(this::ask);
+        if (Arrays.stream(peers).allMatch(heard::containsKey)) {
+          decide(new Wish(kind, weight(kind, false, peers), weight(kind, true, peers)));
+        }
       }
-      List<Health> answers = new ArrayList<>();
-      int[] open = {peers.length};
-      for (int peer : peers) {
-        Runnable count =
-            () -> {
-              if (--open[0] == 0) {
-                decide(canBeSpared(peers.length + 1, answers));
-              }
-            };
+      loop.schedule(REVIEW_EVERY, this::review);
+    }
+
+    private void ask(int peer) {
+      if (beingAsked.add(peer)) {
         loop.call(
             peer,
             HEALTH,
             Method.NONE,
             PEER_TIMEOUT,
-            health -> {
-              answers.add(health);
-              count.run();
-            },
-            _ -> count.run());
+            health -> note(peer, health),
+            _ -> note(peer, new Health(peer, 0, false)));
       }
     }
 
-    /**
-     * All gateways sort themselves alike, so only the worst third finds enough peers ahead. It
-     * takes a wide margin to leave, and none to stay away, or peers that are busy themselves would
-     * call it back again and again.
-     */
-    private boolean canBeSpared(int poolSize, List<Health> peers) {
-      int[] ahead =
-          peers.stream()
-              .filter(Health::isReady)
-              .filter(
-                  it -> it.percent() < worst || (it.percent() == worst && it.node() < host.node()))
-              .mapToInt(Health::percent)
-              .sorted()
-              .toArray();
-      return ahead.length >= poolSize - Math.max(1, poolSize / 3)
-          && (isAside || 2 * ahead[(ahead.length - 1) / 2] < worst);
+    private void note(int peer, Health health) {
+      beingAsked.remove(peer);
+      heard.put(peer, health);
     }
 
-    /** One that is starved again soon after its return rests twice as long. */
-    private void decide(boolean standsAside) {
+    private int weight(@Nullable String kind, boolean ofWrites, int[] peers) {
+      List<Health> figures = new ArrayList<>();
+      figures.add(new Health(host.node(), (int) latePercent, true));
+      Arrays.stream(peers).mapToObj(heard::get).forEach(figures::add);
+      List<Weights.Member> members =
+          figures.stream()
+              .map(it ->
+                  new Weights.Member(
+                      it.percent(),
+                      it.isReady(),
+                      kind == null || layout.isWriteGateway(it.node()) == ofWrites))
+              .toList();
+      return Weights.of(members.getFirst(), members);
+    }
+
+    private void decide(Wish next) {
       long now = host.nanoTime();
-      if (standsAside && !isAside) {
-        boolean isRelapse = restNanos > 0 && now - restEndsAt < LONGEST_REST;
-        restNanos = isRelapse ? Math.min(2 * restNanos, LONGEST_REST) : FIRST_REST;
-        restEndsAt = now + restNanos;
-        if (!isRelapse) {
+      if (next.standsAside()) {
+        if (now - quietUntil >= 0) {
           LOG.info(
               "Asking clients to use other gateways: {}",
               isWarming.getAsBoolean()
                   ? "its hot set is being filled"
-                  : "it ran late for " + worst + "% of the last second");
+                  : "it ran late for " + (int) latePercent + "% of a second");
         }
-      } else if (standsAside && now - restEndsAt >= 0) {
-        restEndsAt = now + FIRST_REST;
+        quietUntil = now + QUIET_AFTER_LOGGING;
       }
-      isAside = standsAside;
-      loop.schedule(REVIEW_EVERY, this::review);
+      wish = next;
     }
   }
 }

@@ -1,5 +1,7 @@
 package feedshift.gateway.routing;
 
+import static feedshift.gateway.routing.Standing.READS;
+import static feedshift.gateway.routing.Standing.WRITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.ClusterConfig;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class StandingTest {
@@ -51,11 +54,13 @@ class StandingTest {
 
   @Test
   void eachGatewaySaysWhichRequestsItIsFor() {
-    assertThat(headers(0)).isEqualTo(Map.of("Feedshift-Serves", "reads"));
-    assertThat(headers(7)).isEqualTo(Map.of("Feedshift-Serves", "writes"));
-    assertThat(standings.get(0).whyNotFor(Standing.READS)).isNull();
-    assertThat(standings.get(0).whyNotFor(Standing.WRITES)).contains("meant for reads");
-    assertThat(standings.get(7).whyNotFor(Standing.READS)).contains("meant for writes");
+    assertThat(headers(0))
+        .isEqualTo(Map.of("Feedshift-Serves", "reads", "Feedshift-Weights", "reads=100, writes=0"));
+    assertThat(headers(7))
+        .isEqualTo(Map.of("Feedshift-Serves", "writes", "Feedshift-Weights", "reads=0, writes=100"));
+    assertThat(whyNot(0, READS)).isNull();
+    assertThat(whyNot(0, WRITES)).contains("meant for reads");
+    assertThat(whyNot(7, READS)).contains("meant for writes");
   }
 
   @Test
@@ -65,22 +70,40 @@ class StandingTest {
       assertThat(aside()).containsExactly(2, 7);
       starve(100, Map.of(2, 20, 7, 20));
     }
-    assertThat(standings.get(2).whyNotFor(Standing.READS)).contains("short of CPU");
-    starve(2500, Map.of());
+    assertThat(weights(READS)).containsExactly(100, 100, 0, 100, 100, 100, 0, 0);
+    assertThat(whyNot(2, READS)).contains("short of CPU");
+
+    starve(5000, Map.of());
     assertThat(aside()).isEmpty();
+    assertThat(weights(READS).get(2)).as("it returns by degrees").isLessThan(100);
+    starve(2000, Map.of());
+    assertThat(weights(READS).get(2)).isEqualTo(100);
   }
 
   @Test
-  void onlyTheWorstThirdStandsAside() {
-    starve(3000, Map.of(0, 15, 1, 35, 2, 25));
-    assertThat(aside()).containsExactly(1, 2);
+  void aGatewayThatIsALittleLateKeepsAPartOfItsShare() {
+    starve(3000, Map.of(1, 7));
+    assertThat(weights(READS).get(1)).isBetween(15, 60);
+    assertThat(standings.get(1).whyNotFor(READS, Standing.FULL_SHARE)).contains("short of CPU");
   }
 
   @Test
-  void theWorstStaysAsideWhenTheOthersGetBusy() {
-    starve(1000, Map.of(2, 35));
-    starve(3000, Map.of(0, 22, 1, 22, 2, 35, 3, 22, 4, 22, 5, 22));
-    assertThat(aside()).containsExactly(2);
+  void gatewaysForReadsTakeTheWritesWhileThoseForWritesAreStarved() {
+    starve(1500, Map.of(6, 25, 7, 25));
+    assertThat(weights(WRITES)).containsExactly(100, 100, 100, 100, 100, 100, 0, 0);
+    assertThat(weights(READS)).containsExactly(100, 100, 100, 100, 100, 100, 0, 0);
+    assertThat(whyNot(0, WRITES)).isNull();
+    starve(9000, Map.of());
+    assertThat(weights(WRITES)).containsExactly(0, 0, 0, 0, 0, 0, 100, 100);
+  }
+
+  @Test
+  void theLoadDoesNotPileUpOnTheFewThatAreSound() {
+    starve(3000, Map.of(0, 15, 1, 35, 2, 25, 3, 20, 4, 30, 6, 30, 7, 30));
+    List<Integer> weights = weights(READS);
+    assertThat(weights.stream().mapToInt(it -> it).sum()).isGreaterThan(380);
+    assertThat(List.of(1, 4, 2, 3, 0, 5).stream().map(weights::get).toList()).isSorted();
+    assertThat(weights.get(1)).isLessThan(40);
   }
 
   @Test
@@ -89,10 +112,10 @@ class StandingTest {
     starve(2000, Map.of());
     assertThat(aside()).isEmpty();
     IntStream.range(0, GATEWAYS).forEach(node -> isWarming[node] = node == 3);
-    starve(500, Map.of());
+    starve(3000, Map.of());
     assertThat(aside()).containsExactly(3);
     isWarming[3] = false;
-    starve(1500, Map.of());
+    starve(3000, Map.of());
     assertThat(aside()).isEmpty();
   }
 
@@ -102,6 +125,7 @@ class StandingTest {
     IntStream.range(0, GATEWAYS).forEach(node -> all.put(node, 20 + node));
     starve(3000, all);
     assertThat(aside()).isEmpty();
+    assertThat(weights(WRITES).subList(0, READERS)).containsOnly(0);
   }
 
   @Test
@@ -109,20 +133,37 @@ class StandingTest {
     world.kill(0);
     starve(2000, Map.of(2, 20));
     assertThat(aside()).containsExactly(2);
+    assertThat(weights(READS).subList(READERS, GATEWAYS)).containsOnly(0);
     isUnready[1] = true;
     starve(1500, Map.of(2, 20));
-    assertThat(aside()).isEmpty();
+    assertThat(weights(READS).subList(READERS, GATEWAYS)).allMatch(weight -> weight > 40);
+    isUnready[6] = true;
+    isUnready[7] = true;
+    starve(1500, Map.of(2, 20));
+    assertThat(weights(READS).get(2)).isEqualTo(100);
   }
 
   @Test
-  void oneThatIsStarvedOnlyUnderTrafficTriesEverMoreRarely() {
-    int starvedWithTraffic = 0;
+  void oneThatIsLateBecauseOfItsLoadSettlesAtWhatItCanTake() {
+    int node = READERS - 1;
+    List<Integer> seen = new ArrayList<>();
     for (int step = 0; step < 600; step++) {
-      boolean hasTraffic = aside().isEmpty();
-      starvedWithTraffic += hasTraffic && step >= 300 ? 1 : 0;
-      starve(2 * PERIOD_MS, hasTraffic ? Map.of(READERS - 1, 20) : Map.of());
+      seen.add(weights(READS).get(node));
+      // It is on time with up to 40% of a share, and frozen for half the time with a whole one.
+      starve(2 * PERIOD_MS, Map.of(node, Math.max(0, seen.getLast() - 32) * 24 / 68));
     }
-    assertThat(starvedWithTraffic).isBetween(1, 15);
+    assertThat(seen.subList(300, 600)).allMatch(weight -> weight >= 20 && weight < Standing.FULL_SHARE);
+  }
+
+  private @Nullable String whyNot(int node, String traffic) {
+    return standings.get(node).whyNotFor(traffic, Standing.SOME_SHARE);
+  }
+
+  private List<Integer> weights(String traffic) {
+    return IntStream.range(0, GATEWAYS)
+        .mapToObj(node -> String.valueOf(headers(node).get("Feedshift-Weights")))
+        .map(header -> Integer.valueOf(header.replaceAll(".*" + traffic + "=(\\d+).*", "$1")))
+        .toList();
   }
 
   /** Freezes some nodes for so many milliseconds in each period. */

@@ -1,7 +1,7 @@
 """Behind the shipped HAProxy configuration, traffic leaves a starved gateway and returns to it, and reads and writes keep to their own gateways.
 
 A starved gateway used to keep much of its share, and so set the page p99. Here one of three gateways for reads is frozen for 35 ms in every 50.
-Last, both gateways for writes are stopped, and the others must take the writes. It needs `haproxy`. TLS is on at both of its sides.
+Then both gateways for writes are starved, and last they are stopped. Each time, the others must take the writes. It needs `haproxy`. TLS is on at both of its sides.
 """
 
 import collections
@@ -81,10 +81,10 @@ def run(bin, _):
             time.sleep(seconds)
             return sum(served(name, kind) for name in names) - before
 
-        def starve():
-            c.procs[STARVED].send_signal(signal.SIGSTOP)
+        def starve(names=(STARVED,)):
+            [c.procs[name].send_signal(signal.SIGSTOP) for name in names]
             time.sleep(0.035)
-            c.procs[STARVED].send_signal(signal.SIGCONT)
+            [c.procs[name].send_signal(signal.SIGCONT) for name in names]
             time.sleep(0.015)
 
         with haproxy(c) as url:
@@ -109,14 +109,18 @@ def run(bin, _):
                 began = time.time()
                 after = until(lambda: gets([STARVED], "page", 0.3), 40)
                 say("it had reads again after %.1f s" % (time.time() - began))
+                with repeating(lambda: starve(WRITERS)):
+                    time.sleep(3)
+                    stuck, moved = gets(WRITERS, "write", 5), gets(READERS, "write", 2)
+                    say("weights:", {name: c.metric(name, "feedshift_gateway_weight") for name in READERS + WRITERS})
             failed = [answer for answer in answers if answer[0] != 200]
             say("failures:", collections.Counter(str(answer)[:200] for answer in failed))
             c.stop(*WRITERS)
             goes_on = until(lambda: c.call(url, "POST", "/v1/events", checkin(2, 1))[0] == 200, 10)
     return (
-        before and not during and after and not astray and not failed and goes_on,
-        "%s served %d pages in a second before, and %d in 10 s while starved; %d requests went astray, and %d of %d failed; writes %s without their gateways"
-        % (STARVED, before, during, astray, len(failed), len(answers), "go on" if goes_on else "fail"),
+        before and not during and after and not astray and moved and not stuck and not failed and goes_on,
+        "%s served %d pages in a second before, and %d in 10 s while starved; the starved gateways for writes took %d writes, and the others %d; %d requests went astray, and %d of %d failed; writes %s without their gateways"
+        % (STARVED, before, during, stuck, moved, astray, len(failed), len(answers), "go on" if goes_on else "fail"),
     )
 
 

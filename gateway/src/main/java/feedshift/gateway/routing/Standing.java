@@ -239,7 +239,7 @@ public final class Standing {
                       it.isReady(),
                       kind == null || layout.isWriteGateway(it.node()) == ofWrites))
               .toList();
-      return Weights.of(members.getFirst(), members);
+      return Weights.of(members)[0];
     }
 
     private void decide(Wish next) {

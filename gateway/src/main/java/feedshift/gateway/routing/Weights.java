@@ -1,5 +1,6 @@
 package feedshift.gateway.routing;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -7,8 +8,8 @@ import java.util.List;
  * calculation from about the same figures, so their weights fit together.
  *
  * <p>A gateway that is later than the <em>level</em> loses weight with the square of the ratio, so
- * it keeps fewer requests waiting than one at the level does. A gateway of the other kind gains
- * weight once it is less late than the level. The level is the lowest at which the weights add up
+ * it keeps fewer requests waiting than one at the level does. Gateways of the other kind gain
+ * weight once the best of them is less late than the level. The level is the lowest at which the weights add up
  * to two thirds of the gateways that are meant for these requests, or to one of two. So no gateway
  * is asked for much more than its usual share.
  */
@@ -26,37 +27,39 @@ final class Weights {
 
   /** One gateway. {@code isMeant} says whether the cluster file means it for these requests. */
   record Member(int latePercent, boolean isReady, boolean isMeant) {
-    private double weightAt(double level) {
+    private double ratioSquared(double level) {
       double ratio = level / Math.max(latePercent, ON_TIME_PERCENT);
-      double weight = Math.min(1, ratio * ratio - (isMeant ? 0 : 1));
-      return isReady && weight * FULL >= LEAST ? weight : 0;
+      return isReady ? ratio * ratio : 0;
     }
   }
 
   private Weights() {}
 
-  /** The weight of one of the members, which must be ready. The heaviest has {@link #FULL}. */
-  static int of(Member one, List<Member> all) {
-    double level = level(all);
-    double heaviest = all.stream().mapToDouble(it -> it.weightAt(level)).max().orElseThrow();
-    return (int) Math.round(FULL * one.weightAt(level) / heaviest);
-  }
-
-  private static double level(List<Member> all) {
-    long meant = all.stream().filter(Member::isMeant).count();
+  /** Each member's weight. One must be ready, and the heaviest has {@link #FULL}. */
+  static int[] of(List<Member> members) {
+    long meant = members.stream().filter(Member::isMeant).count();
     long needed = Math.max(1, meant - Math.max(1, meant / 3));
     double level = ON_TIME_PERCENT;
-    while (level < HIGHEST_LEVEL && sumAt(level, all) < needed) {
+    while (level < HIGHEST_LEVEL && Arrays.stream(at(level, members)).sum() < needed) {
       level *= LEVEL_STEP;
     }
-    return level;
+    double[] weights = at(level, members);
+    double heaviest = Arrays.stream(weights).max().orElseThrow();
+    return Arrays.stream(weights).mapToInt(it -> (int) Math.round(FULL * it / heaviest)).toArray();
   }
 
-  private static double sumAt(double level, List<Member> all) {
-    double sum = 0;
-    for (Member member : all) {
-      sum += member.weightAt(level);
+  /** The other kind joins as a whole, or all would go to whichever is the least late just now. */
+  private static double[] at(double level, List<Member> members) {
+    double help = 0;
+    for (Member member : members) {
+      help = member.isMeant ? help : Math.clamp(member.ratioSquared(level) - 1, help, 1);
     }
-    return sum;
+    double[] weights = new double[members.size()];
+    for (int i = 0; i < weights.length; i++) {
+      Member member = members.get(i);
+      double weight = Math.min(1, member.ratioSquared(level)) * (member.isMeant ? 1 : help);
+      weights[i] = weight * FULL < LEAST ? 0 : weight;
+    }
+    return weights;
   }
 }

@@ -98,6 +98,12 @@ class StandingTest {
   }
 
   @Test
+  void allGatewaysForReadsHelpThoughSomeAreALittleLate() {
+    starve(3000, Map.of(0, 6, 1, 6, 2, 6, 6, 30, 7, 30));
+    assertThat(weights(WRITES).subList(0, READERS)).allMatch(weight -> weight >= 40);
+  }
+
+  @Test
   void theLoadDoesNotPileUpOnTheFewThatAreSound() {
     starve(3000, Map.of(0, 15, 1, 35, 2, 25, 3, 20, 4, 30, 6, 30, 7, 30));
     List<Integer> weights = weights(READS);

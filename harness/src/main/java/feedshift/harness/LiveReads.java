@@ -50,7 +50,6 @@ final class LiveReads {
   private final AtomicInteger unanswered = new AtomicInteger();
   private final int[] waitingWriters = new int[Kind.values().length];
   private final int refreshPercent;
-  private long nextDue;
 
   LiveReads(Lane lane, SplittableRandom random, EpochWatch epochs, OwnWrites ownWrites) {
     Plan plan = lane.plan();
@@ -65,20 +64,39 @@ final class LiveReads {
     this.epochs = epochs;
     unbatched = plan.unbatched();
     rampNanos = plan.warmUpS() * 1e9 * 2 / 3;
-    drawNextDue();
   }
 
-  long nextDue() {
-    return nextDue;
+  /** The reads of one stint. They come at the same moments, whichever lane sends them. */
+  Stint.Sends arrivalsOf(Stint stint) {
+    Share share = stint.share();
+    Dice dice = new Dice(lane.plan().seed()).fork(lane.first()).fork(stint.number());
+    SplittableRandom moments = new SplittableRandom(dice.roll(2L * share.rank() + share.dc()));
+    double meanGap = 1e9 * share.count() / (readsPerSecond() * lane.swell().peak());
+    return new Stint.Sends() {
+      private long nextDue = stint.start() + gap();
+
+      @Override
+      public long nextDue() {
+        return nextDue;
+      }
+
+      @Override
+      public void sendNext() {
+        send(nextDue);
+        nextDue += gap();
+      }
+
+      private long gap() {
+        return (long) Math.min(moments.nextExponential() * meanGap, Stint.NANOS);
+      }
+    };
   }
 
   boolean isSettled() {
     return unanswered.get() == 0;
   }
 
-  void sendNext() {
-    long due = nextDue;
-    drawNextDue();
+  private void send(long due) {
     if (random.nextDouble() * rampNanos > due) {
       return;
     }
@@ -291,10 +309,5 @@ final class LiveReads {
 
   private double readsPerSecond() {
     return lane.rates().pagesPerSecond() + lane.rates().counterReadsPerSecond();
-  }
-
-  private void drawNextDue() {
-    double peakRate = readsPerSecond() * lane.swell().peak();
-    nextDue += (long) (random.nextExponential() * 1e9 * lane.share().count() / peakRate);
   }
 }

@@ -37,7 +37,7 @@ final class LiveWrites {
   private final SplittableRandom random;
   private final AtomicInteger unanswered = new AtomicInteger();
   private int retrying;
-  private long next;
+  private long endOfSent;
   private long resentAwayAt;
 
   /**
@@ -54,36 +54,62 @@ final class LiveWrites {
     away = lane.newClient(1 - lane.dc(), Balancer.Traffic.WRITES);
     batch = new EventWriter(lane.workload());
     resentAway = new EventWriter(lane.workload());
-    next = lane.share().rank();
-    skipEmptyBatches();
   }
 
-  long nextDue() {
-    return (next + 1) * 1_000_000_000L / batchesPerSecond;
+  /** The batches of one stint. */
+  final class Batches implements Stint.Sends {
+    private final Stint stint;
+    private long next;
+
+    private Batches(Stint stint) {
+      this.stint = stint;
+      long first = Math.max(0, Math.ceilDiv(stint.start() * batchesPerSecond, 1_000_000_000) - 1);
+      next = first + Math.floorMod(stint.share().rank() - first, stint.share().count());
+      skipEmpty();
+    }
+
+    @Override
+    public long nextDue() {
+      return (next + 1) * 1_000_000_000L / batchesPerSecond;
+    }
+
+    @Override
+    public void sendNext() {
+      sendBatch(nextDue(), startOf(next), startOf(next + 1));
+      next += stint.share().count();
+      skipEmpty();
+    }
+
+    /** The stint's events before this position have been sent. */
+    long position() {
+      return startOf(next);
+    }
+
+    private void skipEmpty() {
+      while (nextDue() < stint.end() && startOf(next) == startOf(next + 1)) {
+        next += stint.share().count();
+      }
+    }
   }
 
-  /** Each of this lane's events before this position has been sent, and none after it. */
-  long reached() {
-    return startOf(next);
+  Batches batchesOf(Stint stint) {
+    return new Batches(stint);
+  }
+
+  /** This lane has sent no event from this position on. */
+  long endOfSent() {
+    return endOfSent;
   }
 
   boolean isSettled() {
     return unanswered.get() == 0;
   }
 
-  void sendNext() {
+  private void sendBatch(long due, long from, long to) {
     if (unanswered.get() > MAX_UNANSWERED) {
       throw new RunFailed("the cluster has stopped acknowledging writes");
     }
-    long due = nextDue();
-    long from = startOf(next);
-    long to = startOf(next + 1);
-    next += lane.share().count();
-    skipEmptyBatches();
-    if (from == to) {
-      return;
-    }
-
+    endOfSent = Math.max(endOfSent, to);
     LongArrayList again = new LongArrayList();
     for (long position = from; position < to; position++) {
       batch.write(lane.dc(), position);
@@ -203,13 +229,5 @@ final class LiveWrites {
     double ahead = lane.swell().aheadAt((double) batchNumber / batchesPerSecond);
     double rate = lane.rates().eventsPerSecond();
     return lane.first() + (long) (batchNumber * rate / batchesPerSecond + ahead * rate);
-  }
-
-  /** Looks at most a second ahead, since at some rates a lane never has an event. */
-  private void skipEmptyBatches() {
-    long horizon = next + batchesPerSecond;
-    while (startOf(next) == startOf(next + 1) && next < horizon) {
-      next += lane.share().count();
-    }
   }
 }

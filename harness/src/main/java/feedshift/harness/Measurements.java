@@ -41,6 +41,10 @@ final class Measurements {
     /** One sample for each event, in the second of its acknowledgement. */
     EVENT,
     SCHEDULE_LAG,
+    /** One sample for each {@link Stint} that its own lane sent. */
+    KEPT_STINT,
+    /** One for each that it passed on to another load machine. */
+    PASSED_STINT,
     VISIBLE_AT_HOME,
     VISIBLE_AWAY,
     AROUND_CUTOVER,

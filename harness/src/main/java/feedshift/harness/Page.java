@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** A page of a feed, scanned token by token into entries that the next page reuses. */
+/** A page of a feed, read into entries that the next page reuses. */
 final class Page {
   static final int DEFAULT_LIMIT = 50;
   static final int MAX_LIMIT = 200;
@@ -74,6 +74,32 @@ final class Page {
   }
 
   void read(Answer answer, boolean withStrings) {
+    if (withStrings || !scan(answer)) {
+      parse(answer, withStrings);
+    }
+  }
+
+  /** Whether the quick way has read it. */
+  boolean scan(Answer answer) {
+    size = 0;
+    next = null;
+    return new PageScan(answer, this).readPage();
+  }
+
+  Entry addEntry() {
+    if (size == entries.size()) {
+      entries.add(new Entry());
+    }
+    Entry entry = entries.get(size++);
+    entry.clear();
+    return entry;
+  }
+
+  void setNext(String cursor) {
+    next = cursor;
+  }
+
+  void parse(Answer answer, boolean withStrings) {
     size = 0;
     next = null;
     boolean sawEntries = false;
@@ -114,11 +140,7 @@ final class Page {
   }
 
   private void readEntry(JsonParser json, boolean withStrings) {
-    if (size == entries.size()) {
-      entries.add(new Entry());
-    }
-    Entry entry = entries.get(size++);
-    entry.clear();
+    Entry entry = addEntry();
     for (String name = json.nextName(); name != null; name = json.nextName()) {
       boolean wanted = json.nextToken() == JsonToken.VALUE_STRING && withStrings;
       switch (name) {

@@ -71,10 +71,13 @@ final class Report {
       own.merge(histograms);
       int from = phases.get(1).from();
       int to = phases.getLast().to();
+      long passed = own.spread(Metric.PASSED_STINT, Measurements.BOTH, from, to).count();
+      long kept = own.spread(Metric.KEPT_STINT, Measurements.BOTH, from, to).count();
       json.withArrayProperty("per_load_machine")
           .addObject()
           .put("part", member.part())
           .putPOJO("dcs", member.dcs().stream().map(Share.DC_NAMES::get).toList())
+          .put("passed_on", round((double) passed / Math.max(1, passed + kept)))
           .put("page_p99_ms", own.spread(Metric.PAGE, Measurements.BOTH, from, to).ms(99))
           .put("page_p99_worst_ms", worstWindow(own, from, to).p99Ms())
           .put(

@@ -4,7 +4,6 @@ import feedshift.client.balance.Balancer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +32,7 @@ record Rig(
             .map(dc -> new Balancer(cluster.gateways(dc).size(), System::nanoTime))
             .toList(),
         new MultiThreadIoEventLoopGroup(
-            CORES, new DefaultThreadFactory("load", true), NioIoHandler.newFactory()));
+            CORES, new DefaultThreadFactory("load", true), Sockets.handlers()));
   }
 
   EventLoop nextLoop() {

@@ -253,7 +253,7 @@ final class Run {
         var timer = Executors.newSingleThreadScheduledExecutor()) {
       checkpoint(open, 0, heavy);
       try (Traffic live =
-          new Traffic(rig, workload, plan, team.shares(), before.length(), origin)) {
+          new Traffic(rig, workload, plan, team, before.length(), origin)) {
         traffic = live;
         var _ =
             timer.scheduleAtFixedRate(

@@ -24,6 +24,7 @@ final class Team implements AutoCloseable {
 
   private final Member self;
   private final List<Link> links = new ArrayList<>();
+  private final List<Link> sideLinks = new ArrayList<>();
   private List<Member> members;
 
   private Team(Member self) {
@@ -32,7 +33,11 @@ final class Team implements AutoCloseable {
   }
 
   static Team alone() {
-    return new Team(new Member(0, 1, List.of(0, 1)));
+    return alone(List.of(0, 1));
+  }
+
+  static Team alone(List<Integer> dcs) {
+    return new Team(new Member(0, 1, dcs));
   }
 
   static Team meet(Member self, InetSocketAddress coordinator, String token, Progress progress) {
@@ -40,7 +45,8 @@ final class Team implements AutoCloseable {
     if (team.leads()) {
       team.admit(coordinator, token, progress);
     } else {
-      team.links.add(reach(coordinator, token));
+      team.links.add(reach(coordinator, token, false));
+      team.sideLinks.add(reach(coordinator, token, true));
     }
     List<Member> all = team.collect(Member.class, self);
     team.members = team.decide(Roster.class, () -> new Roster(all)).members();
@@ -78,6 +84,11 @@ final class Team implements AutoCloseable {
         .toList();
   }
 
+  /** A second link between the leader and each other machine, for messages between meetings. */
+  List<Link> sideLinks() {
+    return sideLinks;
+  }
+
   /** The leader works out a value while the others wait, and all return it. */
   <T> T decide(Class<T> type, Supplier<T> decision) {
     if (!leads()) {
@@ -113,6 +124,7 @@ final class Team implements AutoCloseable {
   @Override
   public void close() {
     links.forEach(Link::close);
+    sideLinks.forEach(Link::close);
   }
 
   private List<Member> loading(int dc) {
@@ -122,12 +134,13 @@ final class Team implements AutoCloseable {
   private void admit(InetSocketAddress address, String token, Progress progress) {
     progress.say("Waiting for " + (self.parts() - 1) + " more load machines at " + address);
     try (ServerSocket server = new ServerSocket()) {
-      server.bind(address, self.parts());
+      server.bind(address, 2 * self.parts());
       server.setSoTimeout((int) PATIENCE.toMillis());
-      while (links.size() < self.parts() - 1) {
+      while (Math.min(links.size(), sideLinks.size()) < self.parts() - 1) {
         Socket socket = server.accept();
         try {
-          links.add(new Link(socket, token, true));
+          Link link = new Link(socket, token, true);
+          (link.receive(Boolean.class) ? sideLinks : links).add(link);
         } catch (IOException | RunFailed e) {
           progress.say("Turned a caller away: " + e.getMessage());
           socket.close();
@@ -138,11 +151,13 @@ final class Team implements AutoCloseable {
     }
   }
 
-  private static Link reach(InetSocketAddress address, String token) {
+  private static Link reach(InetSocketAddress address, String token, boolean isSide) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       try {
-        return new Link(new Socket(address.getHostString(), address.getPort()), token, false);
+        Link link = new Link(new Socket(address.getHostString(), address.getPort()), token, false);
+        link.send(isSide);
+        return link;
       } catch (IOException e) {
         if (System.nanoTime() - deadline > 0) {
           throw new RunFailed("cannot reach part 0 at " + address, e);

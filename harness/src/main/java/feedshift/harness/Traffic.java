@@ -7,14 +7,12 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One machine's open-loop live traffic, from its start until {@link #stop}. */
 final class Traffic implements AutoCloseable {
   private static final int REQUESTS_PER_LANE = 1500;
 
-  private static final long LONGEST_PARK_NANOS = 100_000_000;
   private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(2);
 
   /** Every position before {@code low} was sent, and none from {@code high} on. */
@@ -25,13 +23,14 @@ final class Traffic implements AutoCloseable {
   }
 
   private final long origin;
-  private final List<Driver> drivers = new ArrayList<>();
+  private final List<LaneDriver> drivers = new ArrayList<>();
   private final Queue<Probes.Outcome> unjudged = new ConcurrentLinkedQueue<>();
-  private volatile boolean stopped;
+  private final Handovers handovers;
   private volatile @Nullable RuntimeException failure;
 
   /** Opens its connections now, and starts at the {@link System#nanoTime} {@code origin}. */
-  Traffic(Rig rig, Workload workload, Plan plan, List<Share> shares, long first, long origin) {
+  Traffic(Rig rig, Workload workload, Plan plan, Team team, long first, long origin) {
+    List<Share> shares = team.shares();
     this.origin = origin;
     double requestsPerSecond = plan.rates().requestsPerSecond(plan.shape());
     OwnWrites ownWrites = new OwnWrites(workload, plan.shape() == Shape.APP);
@@ -45,10 +44,11 @@ final class Traffic implements AutoCloseable {
             new Lane(
                 rig, workload, plan, swell, share.split(i, lanes), first, origin, rig.nextLoop());
         long seed = new Dice(plan.seed()).fork(first).roll(2L * lane.share().rank() + share.dc());
-        drivers.add(new Driver(lane, new SplittableRandom(seed), epochs, ownWrites));
+        drivers.add(new LaneDriver(lane, new SplittableRandom(seed), epochs, ownWrites, plan.partitions() ? unjudged::add : null, cause -> failure = cause));
       }
     }
-    drivers.forEach(driver -> Thread.ofPlatform().daemon().name("pacer").start(driver::pace));
+    drivers.forEach(driver -> driver.lane.loop().execute(driver::start));
+    handovers = new Handovers(team, drivers);
   }
 
   /** Nanoseconds since the start. */
@@ -74,12 +74,11 @@ final class Traffic implements AutoCloseable {
     Reach reach =
         drivers.stream()
             .map(driver ->
-                CompletableFuture.supplyAsync(driver.writes::reached, driver.lane.loop()).join())
-            .map(position -> new Reach(position, position))
+                CompletableFuture.supplyAsync(driver::reach, driver.lane.loop()).join())
             .reduce(Reach::with)
             .orElseThrow();
     long deadline = now() + SETTLE_PATIENCE.toNanos();
-    while (!drivers.stream().allMatch(Driver::isSettled)) {
+    while (!drivers.stream().allMatch(LaneDriver::isSettled)) {
       if (now() > deadline) {
         throw new RunFailed("some writes were never acknowledged");
       }
@@ -91,63 +90,7 @@ final class Traffic implements AutoCloseable {
 
   @Override
   public void close() {
-    stopped = true;
-  }
-
-  /** A loop's timers are good to a millisecond only, so a parked thread wakes it on time. */
-  private final class Driver {
-    final Lane lane;
-    final LiveWrites writes;
-    private final LiveReads reads;
-    private final Probes probes;
-    private volatile long nextDue;
-
-    Driver(Lane lane, SplittableRandom random, EpochWatch epochs, OwnWrites ownWrites) {
-      this.lane = lane;
-      reads = new LiveReads(lane, random, epochs, ownWrites);
-      probes = new Probes(lane, lane.plan().partitions() ? unjudged::add : null);
-      writes = new LiveWrites(lane, random, this::onSaved);
-    }
-
-    private void onSaved(Kind kind, long number) {
-      reads.onSaved(kind, number);
-      if (kind == Kind.POST) {
-        probes.onPostSaved((int) number);
-      }
-    }
-
-    boolean isSettled() {
-      return writes.isSettled() && reads.isSettled() && probes.isSettled();
-    }
-
-    void pace() {
-      Thread pacer = Thread.currentThread();
-      while (!stopped) {
-        long wait = nextDue - now();
-        if (wait > 0) {
-          LockSupport.parkNanos(Math.min(wait, LONGEST_PARK_NANOS));
-        } else {
-          nextDue = Long.MAX_VALUE / 2;
-          lane.loop().execute(() -> sendDue(pacer));
-        }
-      }
-    }
-
-    private void sendDue(Thread pacer) {
-      try {
-        long now = now();
-        while (!stopped && Math.min(writes.nextDue(), reads.nextDue()) <= now) {
-          if (writes.nextDue() <= reads.nextDue()) {
-            writes.sendNext();
-          } else {
-            reads.sendNext();
-          }
-        }
-        nextDue = Math.min(writes.nextDue(), reads.nextDue());
-        LockSupport.unpark(pacer);
-      } catch (RuntimeException e) {
-        failure = e;
-      }
-    }
+    handovers.close();
+    drivers.forEach(LaneDriver::stop);
   }
 }

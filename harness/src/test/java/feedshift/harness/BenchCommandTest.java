@@ -222,7 +222,7 @@ class BenchCommandTest {
               rig,
               workload,
               plan,
-              List.of(new Share(0, 0, 1)),
+              Team.alone(List.of(0)),
               plan.scale().historyEvents(),
               System.nanoTime())) {
         // By the third second, more reads have been due than a client has connections.
@@ -289,7 +289,7 @@ class BenchCommandTest {
                   rig,
                   workload,
                   plan,
-                  List.of(new Share(0, 0, 1)),
+                  Team.alone(List.of(0)),
                   plan.scale().historyEvents(),
                   System.nanoTime())) {
         while (rig.findings().get(Findings.Count.UNANSWERED_RESENDS) == 0) {

@@ -8,10 +8,10 @@ import java.util.List;
  * calculation from about the same figures, so their weights fit together.
  *
  * <p>A gateway that is later than the <em>level</em> loses weight with the square of the ratio, so
- * it keeps fewer requests waiting than one at the level does. Gateways of the other kind gain
- * weight once the best of them is less late than the level. The level is the lowest at which the weights add up
- * to two thirds of the gateways that are meant for these requests, or to one of two. So no gateway
- * is asked for much more than its usual share.
+ * it keeps fewer requests waiting than one at the level does. The level is the lowest at which the
+ * weights add up to two thirds of the gateways that are meant for these requests, or to one of two.
+ * So no gateway is asked for much more than its usual share. If that level is high, the gateways of
+ * the other kind bring it down by taking a share.
  */
 final class Weights {
   static final int FULL = 100;
@@ -21,6 +21,11 @@ final class Weights {
 
   /** A smaller share would relieve nobody, and could still set the p99. */
   private static final int LEAST = 5;
+
+  /** Pages are quicker apart from writes, so the kinds mix only for a clear gain. */
+  private static final double HELP_FROM_LEVEL = 15;
+
+  private static final double HELP_FROM_RATIO = 1.5;
 
   private static final double HIGHEST_LEVEL = 150;
   private static final double LEVEL_STEP = 1.02;
@@ -37,22 +42,36 @@ final class Weights {
 
   /** Each member's weight. One must be ready, and the heaviest has {@link #FULL}. */
   static int[] of(List<Member> members) {
-    long meant = members.stream().filter(Member::isMeant).count();
-    long needed = Math.max(1, meant - Math.max(1, meant / 3));
-    double level = ON_TIME_PERCENT;
-    while (level < HIGHEST_LEVEL && Arrays.stream(at(level, members)).sum() < needed) {
-      level *= LEVEL_STEP;
-    }
-    double[] weights = at(level, members);
+    List<Member> meant = members.stream().filter(Member::isMeant).toList();
+    int needed = Math.max(1, meant.size() - Math.max(1, meant.size() / 3));
+    double alone = level(meant, needed);
+    int bestOther =
+        members.stream()
+            .filter(it -> it.isReady && !it.isMeant)
+            .mapToInt(Member::latePercent)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    boolean needsHelp = alone > HELP_FROM_LEVEL && alone > HELP_FROM_RATIO * bestOther;
+    double[] weights = needsHelp ? at(level(members, needed), members, true) : at(alone, members, false);
     double heaviest = Arrays.stream(weights).max().orElseThrow();
     return Arrays.stream(weights).mapToInt(it -> (int) Math.round(FULL * it / heaviest)).toArray();
   }
 
+  private static double level(List<Member> members, int needed) {
+    double level = ON_TIME_PERCENT;
+    while (level < HIGHEST_LEVEL && Arrays.stream(at(level, members, true)).sum() < needed) {
+      level *= LEVEL_STEP;
+    }
+    return level;
+  }
+
   /** The other kind joins as a whole, or all would go to whichever is the least late just now. */
-  private static double[] at(double level, List<Member> members) {
+  private static double[] at(double level, List<Member> members, boolean hasHelp) {
     double help = 0;
     for (Member member : members) {
-      help = member.isMeant ? help : Math.clamp(member.ratioSquared(level) - 1, help, 1);
+      if (hasHelp && !member.isMeant) {
+        help = Math.clamp(member.ratioSquared(level) - 1, help, 1);
+      }
     }
     double[] weights = new double[members.size()];
     for (int i = 0; i < weights.length; i++) {

@@ -104,6 +104,12 @@ class StandingTest {
   }
 
   @Test
+  void theKindsStayApartWhileGatewaysAreOnlyALittleLate() {
+    starve(3000, Map.of(6, 9, 7, 9));
+    assertThat(weights(WRITES).subList(0, READERS)).containsOnly(0);
+  }
+
+  @Test
   void theLoadDoesNotPileUpOnTheFewThatAreSound() {
     starve(3000, Map.of(0, 15, 1, 35, 2, 25, 3, 20, 4, 30, 6, 30, 7, 30));
     List<Integer> weights = weights(READS);

@@ -15,8 +15,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Carries out {@link Relief} among the load machines. Each tells the leader how late it runs. The
- * leader asks a helper to take a stint, and tells the stint's owner once it has. So nobody waits for
- * a message, and one that is lost or late can only have a stint sent twice.
+ * leader asks a helper to take a stint, and tells the stint's owner once it has. So nobody waits
+ * for a message, and one that is lost or late can only have a stint sent twice.
  */
 final class Handovers implements AutoCloseable {
   /** Three messages must arrive meanwhile, each perhaps from the other data center. */
@@ -104,7 +104,8 @@ final class Handovers implements AutoCloseable {
       most = Math.max(most, total - lateNanos[i]);
       lateNanos[i] = total;
     }
-    recentlyLate += (Math.min(1, (double) most / Stint.NANOS) - recentlyLate) * WEIGHT_OF_LAST_STINT;
+    recentlyLate +=
+        (Math.min(1, (double) most / Stint.NANOS) - recentlyLate) * WEIGHT_OF_LAST_STINT;
     late = Math.max(recentlyLate, late * KEPT_EACH_STINT);
     List<Share> lanes = drivers.stream().map(driver -> driver.lane.share()).toList();
     toLeader.accept(new Message(new Condition(part, late, lanes), null, null));

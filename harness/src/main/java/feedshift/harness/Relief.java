@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Decides which load machines send a starved one's share. It knows only how late each machine's
- * own threads run, and nothing of the cluster's latency.
+ * Decides which load machines send a starved one's share. It knows only how late each machine's own
+ * threads run, and nothing of the cluster's latency.
  */
 final class Relief {
   /** A machine that is late for less of the time than this hardly shows in a p99. */

@@ -270,8 +270,7 @@ final class Run {
     try (HeavySenders heavy = new HeavySenders(rig, before, workload, origin);
         var timer = Executors.newSingleThreadScheduledExecutor()) {
       checkpoint(open, 0, heavy);
-      try (Traffic live =
-          new Traffic(rig, workload, plan, team, before.length(), origin)) {
+      try (Traffic live = new Traffic(rig, workload, plan, team, before.length(), origin)) {
         traffic = live;
         var _ =
             timer.scheduleAtFixedRate(

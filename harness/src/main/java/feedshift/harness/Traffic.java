@@ -44,7 +44,14 @@ final class Traffic implements AutoCloseable {
             new Lane(
                 rig, workload, plan, swell, share.split(i, lanes), first, origin, rig.nextLoop());
         long seed = new Dice(plan.seed()).fork(first).roll(2L * lane.share().rank() + share.dc());
-        drivers.add(new LaneDriver(lane, new SplittableRandom(seed), epochs, ownWrites, plan.partitions() ? unjudged::add : null, cause -> failure = cause));
+        drivers.add(
+            new LaneDriver(
+                lane,
+                new SplittableRandom(seed),
+                epochs,
+                ownWrites,
+                plan.partitions() ? unjudged::add : null,
+                cause -> failure = cause));
       }
     }
     drivers.forEach(driver -> driver.lane.loop().execute(driver::start));
@@ -73,8 +80,7 @@ final class Traffic implements AutoCloseable {
     close();
     Reach reach =
         drivers.stream()
-            .map(driver ->
-                CompletableFuture.supplyAsync(driver::reach, driver.lane.loop()).join())
+            .map(driver -> CompletableFuture.supplyAsync(driver::reach, driver.lane.loop()).join())
             .reduce(Reach::with)
             .orElseThrow();
     long deadline = now() + SETTLE_PATIENCE.toNanos();

@@ -23,7 +23,8 @@ class HandoversTest {
   void aStarvedMachinesLanesGoToDifferentMachinesOfItsDataCenter() {
     List<Handover> plan =
         Relief.plan(
-            List.of(machine(0, 0, 0.01), machine(1, 0, 0.4), machine(2, 0, 0), machine(3, 1, 0)), 7);
+            List.of(machine(0, 0, 0.01), machine(1, 0, 0.4), machine(2, 0, 0), machine(3, 1, 0)),
+            7);
     assertThat(plan)
         .containsExactly(
             new Handover(1, 2, new Stint(new Share(0, 2, 8), 7)),
@@ -56,7 +57,8 @@ class HandoversTest {
   @Timeout(120)
   void everyEventIsSentThoughAStarvedMachinePassesItsShareOn() throws IOException {
     PlanOptions options = new PlanOptions();
-    new CommandLine(options).parseArgs("--fraction=0.00004", "--rate-factor=50", "--page-factor=20");
+    new CommandLine(options)
+        .parseArgs("--fraction=0.00004", "--rate-factor=50", "--page-factor=20");
     Plan plan = options.plan();
     Workload workload =
         new Workload(1, plan.scale(), List.of(new Round(1_800_000_000_000L, 300, 100, true)));

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks one data center's gateways, which it knows by number, for reads and for writes. Each is
- * preferred for as large a share of the requests as its weight says. One whose reads are much slower
- * than the others' is passed over, as long as the rest can carry the load. Thread-safe.
+ * preferred for as large a share of the requests as its weight says. One whose reads are much
+ * slower than the others' is passed over, as long as the rest can carry the load. Thread-safe.
  */
 public final class Balancer {
   /** A kind of request, which may have gateways of its own. */

@@ -132,7 +132,8 @@ class BalancerTest {
 
   @Test
   void weightsThatCannotBeReadCountAsAbsent() {
-    for (String header : List.of("", "reads=", "reads=-1, writes=0", "reads=0, writes=99999999999")) {
+    for (String header :
+        List.of("", "reads=", "reads=-1, writes=0", "reads=0, writes=99999999999")) {
       hear(1, Map.of("Feedshift-Weights", header));
       assertThat(preferred(READS)).hasSize(GATEWAYS);
     }

@@ -52,7 +52,8 @@ final class Weights {
             .min()
             .orElse(Integer.MAX_VALUE);
     boolean needsHelp = alone > HELP_FROM_LEVEL && alone > HELP_FROM_RATIO * bestOther;
-    double[] weights = needsHelp ? at(level(members, needed), members, true) : at(alone, members, false);
+    double[] weights =
+        needsHelp ? at(level(members, needed), members, true) : at(alone, members, false);
     double heaviest = Arrays.stream(weights).max().orElseThrow();
     return Arrays.stream(weights).mapToInt(it -> (int) Math.round(FULL * it / heaviest)).toArray();
   }

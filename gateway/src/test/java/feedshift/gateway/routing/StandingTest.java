@@ -57,7 +57,8 @@ class StandingTest {
     assertThat(headers(0))
         .isEqualTo(Map.of("Feedshift-Serves", "reads", "Feedshift-Weights", "reads=100, writes=0"));
     assertThat(headers(7))
-        .isEqualTo(Map.of("Feedshift-Serves", "writes", "Feedshift-Weights", "reads=0, writes=100"));
+        .isEqualTo(
+            Map.of("Feedshift-Serves", "writes", "Feedshift-Weights", "reads=0, writes=100"));
     assertThat(whyNot(0, READS)).isNull();
     assertThat(whyNot(0, WRITES)).contains("meant for reads");
     assertThat(whyNot(7, READS)).contains("meant for writes");
@@ -164,7 +165,8 @@ class StandingTest {
       // It is on time with up to 40% of a share, and frozen for half the time with a whole one.
       starve(2 * PERIOD_MS, Map.of(node, Math.max(0, seen.getLast() - 32) * 24 / 68));
     }
-    assertThat(seen.subList(300, 600)).allMatch(weight -> weight >= 20 && weight < Standing.FULL_SHARE);
+    assertThat(seen.subList(300, 600))
+        .allMatch(weight -> weight >= 20 && weight < Standing.FULL_SHARE);
   }
 
   private @Nullable String whyNot(int node, String traffic) {

@@ -15,6 +15,7 @@ final class PageScan {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final byte[] START = ascii("{'entries':[");
   private static final byte[] ID = ascii("{'id':'");
   private static final byte[] AUTHOR = ascii("','author':'");
@@ -110,7 +111,7 @@ final class PageScan {
     long value = 0;
     while (at + Long.BYTES <= end) {
       long word = (long) LONGS.get(in, at) - '0' * EACH_BYTE;
-      if (((word | (word + 0x76 * EACH_BYTE)) & 0x80 * EACH_BYTE) != 0) {
+      if (((word | (word + 0x76 * EACH_BYTE)) & HIGH_BITS) != 0) {
         break;
       }
       word = (word * 10 + (word >>> 8)) & 0x00ff_00ff_00ff_00ffL;
@@ -133,7 +134,7 @@ final class PageScan {
               | (word - ' ' * EACH_BYTE)
               | ((word ^ '"' * EACH_BYTE) - EACH_BYTE)
               | ((word ^ '\\' * EACH_BYTE) - EACH_BYTE);
-      if ((odd & 0x80 * EACH_BYTE) != 0) {
+      if ((odd & HIGH_BITS) != 0) {
         break;
       }
       at += Long.BYTES;

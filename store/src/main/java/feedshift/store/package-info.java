@@ -14,7 +14,8 @@
  *   <li>Reading: {@code ReadService} answers from the {@code OpenShards}, each a {@code Version} at
  *       the cut. Cold and long reads wait in the {@code ReadQueues}.
  *   <li>Verification: the {@code Digester} sums a copy up for control. The {@code Throttle} paces
- *       it, and replays too. Beside a log, a node's bulk transfers take {@code DiskTurns} by the machine's {@code DiskClock}.
+ *       it, and replays too. Beside a log, a node's bulk transfers take {@code DiskTurns} by the
+ *       machine's {@code DiskClock}.
  *   <li>Repair: {@code Shipping} fills an empty row copy of a moved shard from a sibling's files.
  *   <li>A first start: the {@code StoreWarmup} warms the code of steps and reads up.
  * </ul>

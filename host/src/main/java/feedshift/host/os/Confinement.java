@@ -56,7 +56,9 @@ public final class Confinement {
     return part;
   }
 
-  /** A new thread has its parent's cores, so the second pass gets those started during the first. */
+  /**
+   * A new thread has its parent's cores, so the second pass gets those started during the first.
+   */
   private static void moveAllThreadsTo(BitSet cores) {
     for (int pass = 0; pass < 2; pass++) {
       Linux.threads().forEach(thread -> Linux.allowCores(thread, cores));

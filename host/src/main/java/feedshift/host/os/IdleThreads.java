@@ -102,7 +102,8 @@ public final class IdleThreads implements Executor, AutoCloseable {
       account.waitedNanos += waited;
       if (waited > STARVED_RATIO * ran && !areAvoided()) {
         avoidedUntil = System.nanoTime() + AVOIDED_NANOS;
-        LOG.warn("this machine has no idle core, so background work now takes a share of busy ones");
+        LOG.warn(
+            "this machine has no idle core, so background work now takes a share of busy ones");
       }
     }
   }

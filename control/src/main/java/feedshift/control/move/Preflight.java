@@ -50,7 +50,7 @@ final class Preflight {
       if (phase == Phase.CHECKING || phase == Phase.BACKFILLING) {
         addShares(number);
       }
-      allListBytes += listBytes(number);
+      allListBytes += fleet.listBytes(number);
     }
     if (!checking) {
       checkingSince = -1;
@@ -104,13 +104,6 @@ final class Preflight {
     return String.join("; ", found);
   }
 
-  private long listBytes(int number) {
-    return Shard.each(fleet.all(number) & Shard.LIST)
-        .mapToLong(copy -> fleet.expandedBytes(number, copy))
-        .max()
-        .orElse(0);
-  }
-
   private void addShares(int number) {
     Shard.each(fleet.all(number) & Shard.ROWS)
         .forEach(copy -> {
@@ -118,7 +111,7 @@ final class Preflight {
 
           shares.merge(
               node,
-              new Share((double) listBytes(number), (double) fleet.bytes(number, copy)),
+              new Share((double) fleet.listBytes(number), (double) fleet.bytes(number, copy)),
               Share::plus);
         });
   }

@@ -17,11 +17,17 @@ public final class FinalChecks {
   /** A check is good for as long again as it took, and at least for this long. */
   private static final long LEAST_VALID_MILLIS = 1000;
 
+  /** It stays good while other shards are being built, for this long at most. */
+  private static final long LONGEST_WAIT_MILLIS = 60_000;
+
   private static final class Check {
     /** When it last had no cut yet. */
     long began;
 
-    /** When it last waited for its own digests, or for another shard's. */
+    /** When it last waited for its own digests. */
+    long digested;
+
+    /** When it last waited for those, or for another shard. */
     long ended;
 
     boolean followsTrial;
@@ -39,8 +45,10 @@ public final class FinalChecks {
   public void beginRound(Shard[] shards) {
     long now = fleet.now();
     areAnyRunning = false;
+    boolean areAnyBuilding = false;
     for (int number = 0; number < shards.length; number++) {
       Shard shard = shards[number];
+      areAnyBuilding |= shard.phase() == Phase.BACKFILLING && !shard.wish().paused();
       if (!isBoundForCutover(shard)) {
         checks.remove(number);
       } else if (shard.check().wanted()) {
@@ -49,13 +57,16 @@ public final class FinalChecks {
         }
         Check check = checks.get(number);
         if (check != null) {
+          check.digested = now;
           check.ended = now;
           areAnyRunning |= !check.isBlocked;
         }
       }
     }
     for (Check check : checks.values()) {
-      check.ended = areAnyRunning && !hasLapsed(check) ? now : check.ended;
+      boolean waits =
+          areAnyRunning || (areAnyBuilding && now - check.digested < LONGEST_WAIT_MILLIS);
+      check.ended = waits && !hasLapsed(check) ? now : check.ended;
     }
     checks.values().removeIf(this::hasLapsed);
   }

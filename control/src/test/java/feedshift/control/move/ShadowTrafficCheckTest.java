@@ -204,6 +204,7 @@ class ShadowTrafficCheckTest {
   @Test
   void aThirdCopyThatHasJustEndedItsDigestsIsTriedToo() {
     List.of(ROW_A, ROW_B, ROW_C).forEach(node -> bench.store(node).replayMillis = 15_000);
+    List.of(ROW_A, ROW_B).forEach(node -> bench.store(node).digestMillis = 1200);
     bench.store(ROW_C).digestMillis = 1500;
     bench.command(Action.START);
     bench.runUntil(() -> bench.shardsOnRowStore() > 0, 40_000);

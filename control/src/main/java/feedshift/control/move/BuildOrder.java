@@ -1,0 +1,91 @@
+package feedshift.control.move;
+
+import feedshift.control.fleet.StoreNodeTracker;
+import feedshift.control.ledger.Shard;
+import feedshift.control.ledger.Shard.Phase;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Chooses the row copies that are built before a cutover. On separate machines that is all of them,
+ * so that the slowest can be left behind. Copies on one machine would only slow each other down, so
+ * a large move builds just enough of them there. The rest get a sibling's files after the cutover,
+ * or are replayed after all if the first ones are held up. See journal/third-copy.md.
+ */
+final class BuildOrder {
+  /** A node's copies are large from this size on, or from half of its heap if that is less. */
+  private static final long LARGE_BYTES = 1L << 30;
+
+  /** On one machine, replays that are this far apart have more than the machine to blame. */
+  private static final double WIDEST_GAP = 0.2;
+
+  private final StoreNodeTracker fleet;
+  private final Map<Integer, DoubleSummaryStatistics> progressByNode = new HashMap<>();
+
+  BuildOrder(StoreNodeTracker fleet) {
+    this.fleet = fleet;
+  }
+
+  void beginRound(Shard[] shards) {
+    progressByNode.clear();
+    for (int number = 0; number < shards.length; number++) {
+      Shard shard = shards[number];
+      if (shard.phase() == Phase.BACKFILLING && shard.unbuilt() != 0) {
+        for (int copy : Shard.each(shard.held() & Shard.ROWS & fleet.all(number)).toArray()) {
+          progressByNode
+              .computeIfAbsent(fleet.node(number, copy), _ -> new DoubleSummaryStatistics())
+              .combine(fleet.progress(number, 1L << copy));
+        }
+      }
+    }
+  }
+
+  /** The row copies that a shard begins with. */
+  long first(int number, Shard shard) {
+    long rows = fleet.all(number) & Shard.ROWS;
+    if (!shard.wish().wantsRow()
+        || !shard.seats().isSettled()
+        || !fleet.canLeaveCopiesBehind()
+        || fleet.isSecondMove()
+        || !fleet.areOnOneMachine(number, rows)
+        || (rows & ~fleet.reporting(number)) != 0
+        || !isLarge(number, Long.numberOfTrailingZeros(rows))) {
+      return rows;
+    }
+    return Shard.each(rows)
+        .limit(fleet.enough(number, Shard.ROWS))
+        .mapToLong(copy -> 1L << copy)
+        .sum();
+  }
+
+  private boolean isLarge(int number, int copy) {
+    return fleet.listBytesBeside(number, copy)
+        >= Math.min(LARGE_BYTES, fleet.heapBytes(number, copy) / 2);
+  }
+
+  /** The row copies that were to follow the cutover, and should be built now instead. */
+  long due(int number, Shard shard) {
+    boolean isOnItsWay =
+        shard.phase() == Phase.BACKFILLING
+            || shard.phase() == Phase.VERIFYING
+            || shard.phase() == Phase.READY;
+    if (!isOnItsWay || shard.unbuilt() == 0 || shard.isGrowing() || !shard.seats().isSettled()) {
+      return 0;
+    }
+    long building = shard.held() & Shard.ROWS;
+    boolean isHeldUp =
+        !shard.wish().wantsRow()
+            || (building & fleet.stuck(number)) != 0
+            || (shard.phase() == Phase.BACKFILLING && areFarApart(number, building));
+    return isHeldUp ? shard.unbuilt() & fleet.freed(number, shard.version()) : 0;
+  }
+
+  private boolean areFarApart(int number, long copies) {
+    DoubleSummaryStatistics nodes = new DoubleSummaryStatistics();
+    for (int node : fleet.nodes(number, copies)) {
+      nodes.accept(progressByNode.getOrDefault(node, new DoubleSummaryStatistics()).getAverage());
+    }
+    return nodes.getMax() - nodes.getMin() > WIDEST_GAP;
+  }
+}

@@ -85,15 +85,16 @@ class ThirdCopyTest {
   @ValueSource(ints = {LIST, ROW_C})
   void ifItDiffersFromItsWitnessAllCopiesAreCompared(int wrong) {
     moveWithoutTheThird();
+    int digests = bench.store(ROW_A).digests;
     bench.store(wrong).damage(SHARD);
     bench.runUntil(
         () -> {
           assertThat(bench.shard(SHARD).live()).contains(ROW_A, ROW_B).doesNotContain(ROW_C);
-          return !bench.ledger.shard(SHARD).check().fault().isEmpty()
-              || !bench.store(wrong).isWrong(SHARD)
-              || bench.store(ROW_A).digests > 2 * SHARDS;
+          return bench.store(ROW_A).digests > digests;
         },
         REPLAY_MILLIS);
+    String name = bench.layout.nameOf(wrong);
+    bench.runUntil(() -> bench.shard(SHARD).mismatch().contains(name + " differs"));
     bench.runUntil(() -> !bench.store(wrong).isWrong(SHARD) && isWhole(), 2 * REPLAY_MILLIS);
   }
 

@@ -16,7 +16,23 @@ import java.util.Objects;
 public final class PlantedBugs {
   private static final IdentityHashMap<Store, byte[]> PREVIOUS_POSITIONS = new IdentityHashMap<>();
 
+  /** Whether each store that has taken a step was made while one was to be lost. */
+  private static final IdentityHashMap<Store, Boolean> IS_NEW = new IdentityHashMap<>();
+
+  private static boolean losesAStep;
+
   private PlantedBugs() {}
+
+  static void loseAStepOfANewCopy() {
+    losesAStep = true;
+  }
+
+  public static void appendOrLose(Store store, List<Run> runs, byte[] mark) {
+    boolean loses = losesAStep && IS_NEW.getOrDefault(store, false) && !runs.isEmpty();
+    IS_NEW.putIfAbsent(store, losesAStep);
+    losesAStep &= !loses;
+    store.appendTogether(loses ? List.of() : runs, mark);
+  }
 
   public static void sync(DiskFile file) {}
 

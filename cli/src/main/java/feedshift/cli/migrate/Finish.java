@@ -33,6 +33,9 @@ final class Finish {
         "shards SHARDS are paused, and keep their SOURCE copies until migrate resume",
         shard -> isReached(shard) && isPaused(shard));
     tell.accept(
+        "shards SHARDS keep their SOURCE copies until all their row copies are verified",
+        shard -> isReached(shard) && shard.trails());
+    tell.accept(
         "warning: shards SHARDS have fewer than two live row copies",
         shard -> isReached(shard) && shard.liveRowCopies() < 2);
     tell.accept(

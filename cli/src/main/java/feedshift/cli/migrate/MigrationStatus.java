@@ -35,6 +35,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
       long verifiedCut,
       long liveRowCopies,
       List<String> absentHolders,
+      List<String> unverified,
       String detail) {
     boolean hasMismatch() {
       return !mismatch.isEmpty();
@@ -56,6 +57,11 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     /** A pause does not hold up the way back. */
     boolean isHeldByPause() {
       return paused && (!hasGoal("list") || (relocating && isIn("idle"))) && !isIn("rolling_back");
+    }
+
+    /** Whether a row copy has yet to follow the cutover. */
+    boolean trails() {
+      return isIn("moved") && !unverified.isEmpty();
     }
 
     boolean needsOperator() {
@@ -97,6 +103,11 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     shard.path("verified_cut").asLong(0),
                     liveRowCopies(shard),
                     absentHolders(shard),
+                    shard
+                        .path("unverified")
+                        .valueStream()
+                        .map(node -> Gateways.printable(node.asString()))
+                        .toList(),
                     Gateways.printable(shard.path("detail").asString(""))))
             .filter(shard -> chosen.get(shard.number()))
             .toList());
@@ -176,6 +187,8 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
             .collect(Collectors.joining(", "));
     int relocating = numbersOf(Shard::relocating).cardinality();
     states += relocating == 0 ? "" : "; " + relocating + " changing nodes";
+    int trailing = numbersOf(Shard::trails).cardinality();
+    states += trailing == 0 ? "" : "; " + trailing + " with a row copy to follow";
     var replayed =
         shards.stream()
             .filter(shard -> shard.isWorking() || shard.relocating())
@@ -271,7 +284,10 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                   shard.state(),
                   shard.isWorking() ? ProgressLine.bar(shard.progress()) + "  " : "",
                   (shard.paused() ? "paused  " : "")
-                      + (shard.hasGoal("ready") ? "held until cutover  " : ""),
+                      + (shard.hasGoal("ready") ? "held until cutover  " : "")
+                      + (shard.trails() && shard.detail().isEmpty()
+                          ? "the copy on " + String.join(", ", shard.unverified()) + " follows"
+                          : ""),
                   shard.detail());
       alike.computeIfAbsent(line.stripTrailing(), _ -> new BitSet()).set(shard.number());
     }

@@ -198,6 +198,7 @@ function activityOf(shards, replaying, hasListCopy) {
   if (inState(shards, "ready").some((shard) => shard.goal === "row")) return "verified, cutting over";
   if (any("ready")) return "verified, held at ready";
   if (!any("moved")) return "finished";
+  if (inState(shards, "moved").some((shard) => shard.unverified?.length > 0)) return "moved; the last row copies follow";
   const kept = shards.filter(hasListCopy).length;
   return kept === shards.length ? "moved; the list copies are kept" : `moved; ${kept} of ${shards.length} list copies are left`;
 }

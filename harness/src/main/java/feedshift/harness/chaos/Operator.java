@@ -90,6 +90,16 @@ final class Operator {
     }
   }
 
+  /** Keeps other plans waiting until some shard has moved, and starts any that they have stopped. */
+  synchronized void awaitCutover(int dc) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!isAnyIn(dc, Set.of("moved", "finished"))) {
+      Stream.of("resume", "start", "cutover").forEach(verb -> command(dc, verb, List.of()));
+      waitOrFail(deadline, "no shard moved beside a frozen row node");
+      Threads.sleep(Duration.ofSeconds(1));
+    }
+  }
+
   private boolean isAnyIn(int dc, Set<String> states) {
     return shards(dc).stream().anyMatch(shard -> states.contains(shard.path("state").asString()));
   }

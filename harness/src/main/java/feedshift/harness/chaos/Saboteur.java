@@ -33,6 +33,7 @@ final class Saboteur {
     FREEZE,
     KILL_IN_FETCH,
     KILL_IN_CUTOVER,
+    TRAILING_COPY,
     KILL_GROUP,
     FREEZE_GROUP,
     WIPE,
@@ -124,6 +125,7 @@ final class Saboteur {
       case KILL -> restart(kind, one, () -> keepCopy(one.getFirst()));
       case KILL_IN_FETCH -> killRowNodeWhile(kind, dc, "backfilling");
       case KILL_IN_CUTOVER -> killRowNodeWhile(kind, dc, random.nextBoolean() ? "ready" : "moved");
+      case TRAILING_COPY -> leaveARowNodeBehind(dc);
       case KILL_GROUP -> restart(kind, group, () -> keepCopy(one.getFirst()));
       case FREEZE -> freeze(kind, one);
       case FREEZE_GROUP -> freeze(kind, group);
@@ -189,6 +191,24 @@ final class Saboteur {
   private void killRowNodeWhile(Kind kind, String dc, String state) throws IOException {
     operator.moveUntil(Call.DATA_CENTERS.indexOf(dc), state);
     restart(kind, List.of(any(group(dc, "row"))), () -> {});
+  }
+
+  /** Shards cut over while a row node is frozen. It is then killed in its catch-up. */
+  private void leaveARowNodeBehind(String dc) throws IOException {
+    List<ClusterFile.Node> one = List.of(any(group(dc, "row")));
+    int number = Call.DATA_CENTERS.indexOf(dc);
+    operator.moveUntil(number, "backfilling");
+    during(
+        name(Kind.TRAILING_COPY),
+        one,
+        () -> {
+          nodes.signal("STOP", one);
+          operator.awaitCutover(number);
+          nodes.signal("CONT", one);
+          pause(0, 1000);
+          nodes.kill(one);
+          nodes.start(one);
+        });
   }
 
   /** Each kind meets every role before it meets one again. */

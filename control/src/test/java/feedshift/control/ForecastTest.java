@@ -5,6 +5,7 @@ import static feedshift.control.Layouts.ROW_A;
 import static feedshift.control.Layouts.ROW_B;
 import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import feedshift.control.move.TimeLeft;
 import feedshift.core.api.ControlApi.Action;
@@ -123,6 +124,19 @@ class ForecastTest {
     bench.runUntil(ShardState.MOVED);
   }
 
+  @Test
+  void aNewLeaderGoesOnFromTheProgressSoFar() {
+    PlanApi.Stages model = plan(Layouts.allShards()).stages();
+    ROW_NODES.forEach(
+        node -> bench.store(node).replayMillis = (long) (1000 * (model.fetch() + model.build())));
+    bench.command(Action.START);
+    bench.run((long) (1000 * model.total() / 2));
+    double before = bench.status().progress();
+    bench.controller = bench.newLeader();
+    bench.run(1000);
+    assertThat(bench.status().progress()).isGreaterThan(0.3).isCloseTo(before, within(0.2));
+  }
+
   /** The stores' pace swings or changes for good, and their fetch may be out of proportion. */
   @ParameterizedTest
   @CsvSource({
@@ -157,6 +171,7 @@ class ForecastTest {
     long start = bench.now;
     bench.command(Action.START);
     Map<Long, Double> shown = new TreeMap<>();
+    Map<Long, Double> done = new TreeMap<>();
     long took =
         bench.runUntil(
             () -> {
@@ -165,6 +180,7 @@ class ForecastTest {
                   .values()
                   .forEach(store -> store.pace = pace.applyAsDouble(bench.now - start));
               shown.put(bench.now - start, bench.status().secondsLeft());
+              done.put(bench.now - start, bench.status().progress());
               return bench.allAre(ShardState.MOVED);
             },
             (long) (5000 * total));
@@ -177,6 +193,8 @@ class ForecastTest {
             .isBetween(left / 2, 2 * left)
             .isLessThan(1.05 * before);
         before = moment.getValue();
+        assertThat(done.get(moment.getKey()))
+            .isCloseTo((double) moment.getKey() / took, within(0.2));
       }
     }
   }

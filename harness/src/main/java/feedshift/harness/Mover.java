@@ -211,7 +211,7 @@ final class Mover {
                 Collectors.groupingBy(
                     shard -> shard.path("state").asString(), TreeMap::new, Collectors.counting()));
     long unverified = shards.stream().mapToLong(shard -> shard.path("unverified").size()).sum();
-    return "shards %s, progress %.3f%s"
+    return "shards %s, replays at %.3f%s"
         .formatted(
             states,
             progress(shards),

@@ -172,7 +172,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     return numbers;
   }
 
-  /** How many shards are in each state, and how far the replay is. */
+  /** How many shards are in each state, and how far the move is, or else the replay. */
   String summary() {
     var counts =
         shards.stream()
@@ -195,8 +195,9 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
             .mapToDouble(Shard::progress)
             .average();
     double left = json.path("seconds_left").asDouble(0);
+    double done = json.path("progress").asDouble(replayed.orElse(-1));
     return states
-        + (replayed.isEmpty() ? "" : " (" + (int) (100 * replayed.getAsDouble()) + "%)")
+        + (done < 0 ? "" : " (" + (int) (100 * done) + "%)")
         + (left == 0 ? "" : ", about " + PlanTable.duration(left) + " left");
   }
 

@@ -20,8 +20,11 @@ final class TrailingCopies {
   private static final class Verification {
     final long cut;
 
-    /** The copies that do not digest this cut, or whose digest came too late to be compared. */
+    /** The copies that do not digest this cut. */
     long excused;
+
+    /** The list copies that the verdict went without, and that have not agreed with it since. */
+    long lateLists;
 
     /** The copies whose digest may still be accepted after the verdict. */
     long caughtUp;
@@ -76,11 +79,15 @@ final class TrailingCopies {
     latest.put(number, named);
   }
 
-  /** Notes that a verdict went without some list copies, which have no standing in the record. */
-  void leaveOut(long lists, int number, Shard shard) {
+  /** The record has one bit for all list copies, so only this leader knows which are late. */
+  void setLateLists(long lists, int number, Shard shard) {
     if (!UNKNOWN.equals(of(number, shard))) {
-      of(number, shard).excused |= lists;
+      of(number, shard).lateLists = lists;
     }
+  }
+
+  long lateLists(int number, Shard shard) {
+    return shard.check().passedCut() > 0 ? of(number, shard).lateLists : 0;
   }
 
   /** Whether an earlier leader named the cut, and may have excused copies from it. */
@@ -88,8 +95,11 @@ final class TrailingCopies {
     return shard.check().cut() > 0 && of(number, shard).isInherited;
   }
 
+  /** A list copy must not take an earlier leader's verdict for its own, since it may be late. */
   long excused(int number, Shard shard) {
-    return of(number, shard).excused;
+    Verification known = of(number, shard);
+    boolean isForeign = UNKNOWN.equals(known) || known.isInherited;
+    return isForeign && shard.check().passedCut() > 0 ? Shard.LIST : known.excused;
   }
 
   /** The copies that had caught up when the cut was named, and have not replayed since. */

@@ -285,6 +285,9 @@ public final class MigrationEndpoint {
     if (status.secondsLeft() > 0) {
       json.name("seconds_left").decimal(status.secondsLeft());
     }
+    if (status.progress() > 0) {
+      json.name("progress").decimal(status.progress());
+    }
     json.name("lag_ms").number(status.lagMillis());
     json.name("visible_cut").number(status.visible().number());
     json.name("visible_events").number(status.visible().events());

@@ -167,7 +167,7 @@ export class DataCenter {
     return this.silentMs > STALE_MS;
   }
 
-  /** What the shards are busy with, and how far its replay is. */
+  /** What the shards are busy with, and how far that is. */
   get work() {
     const { shards } = this.status;
     const returning = inState(shards, "rolling_back");
@@ -184,7 +184,7 @@ export class DataCenter {
     }
     const replaying = inState(started, "backfilling").filter((shard) => !shard.paused).length;
     const scope = started.length < shards.length ? ` (${started.length} of ${shards.length} shards)` : "";
-    return { activity: activityOf(started, replaying, (shard) => this.liveCopies(shard, "list") > 0) + scope, progress: mean(started) };
+    return { activity: activityOf(started, replaying, (shard) => this.liveCopies(shard, "list") > 0) + scope, progress: this.status.progress ?? mean(started) };
   }
 }
 

@@ -98,7 +98,8 @@ class HistoryTest {
               0,
               0,
               null,
-              null),
+              null,
+              0),
           now);
     }
   }

@@ -4,6 +4,7 @@ import static feedshift.core.config.Dc.EAST;
 import static feedshift.simulation.Scenario.CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.ShipApi;
 import feedshift.core.config.Role;
 import java.time.Duration;
 import java.util.List;
@@ -132,7 +133,11 @@ class TrailingCopyTest {
     int third = trial.cluster.nodes(EAST, Role.ROW)[2];
     Runnable mend =
         switch (cause) {
-          case ONE_MACHINE -> () -> {};
+          case ONE_MACHINE -> {
+            // So small a copy would follow before the test could see it.
+            trial.world.setLoss((_, _, method) -> method.equals(ShipApi.LEND.name()));
+            yield () -> trial.world.setLoss((_, _, _) -> false);
+          }
           case STARVED -> Stall.STARVED.begin(trial.world, third);
           case DEAD -> {
             trial.cluster.kill(third);

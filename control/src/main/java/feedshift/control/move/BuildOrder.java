@@ -20,7 +20,11 @@ final class BuildOrder {
   /** On one machine, replays that are this far apart have more than the machine to blame. */
   private static final double WIDEST_GAP = 0.2;
 
+  /** A replay's progress comes in leaps, so a gap counts only once it has lasted. */
+  private static final long GAP_MILLIS = 3000;
+
   private final StoreNodeTracker fleet;
+  private final Map<Integer, Long> apartSince = new HashMap<>();
   private final Map<Integer, DoubleSummaryStatistics> progressByNode = new HashMap<>();
 
   BuildOrder(StoreNodeTracker fleet) {
@@ -31,7 +35,9 @@ final class BuildOrder {
     progressByNode.clear();
     for (int number = 0; number < shards.length; number++) {
       Shard shard = shards[number];
-      if (shard.phase() == Phase.BACKFILLING && shard.unbuilt() != 0) {
+      if (shard.phase() != Phase.BACKFILLING) {
+        apartSince.remove(number);
+      } else if (shard.unbuilt() != 0) {
         for (int copy : Shard.each(shard.held() & Shard.ROWS & fleet.all(number)).toArray()) {
           progressByNode
               .computeIfAbsent(fleet.node(number, copy), _ -> new DoubleSummaryStatistics())
@@ -86,6 +92,10 @@ final class BuildOrder {
     for (int node : fleet.nodes(number, copies)) {
       nodes.accept(progressByNode.getOrDefault(node, new DoubleSummaryStatistics()).getAverage());
     }
-    return nodes.getMax() - nodes.getMin() > WIDEST_GAP;
+    if (nodes.getMax() - nodes.getMin() <= WIDEST_GAP) {
+      apartSince.remove(number);
+      return false;
+    }
+    return fleet.now() - apartSince.computeIfAbsent(number, _ -> fleet.now()) >= GAP_MILLIS;
   }
 }

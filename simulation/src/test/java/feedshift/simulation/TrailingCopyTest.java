@@ -108,7 +108,8 @@ class TrailingCopyTest {
                   () -> app.answer(EAST, Operator.statusCall()).text());
       String third = trial.cluster.name(trial.cluster.nodes(EAST, Role.ROW)[2]);
       await.accept(shards ->
-          shards.stream().anyMatch(it -> it.get("mismatch").asString().contains(third + " differs")));
+          shards.stream()
+              .anyMatch(it -> it.get("mismatch").asString().contains(third + " differs")));
       trial.clients.setRate(20);
       await.accept(shards -> shards.stream().allMatch(it -> it.get("unverified").isEmpty()));
     }

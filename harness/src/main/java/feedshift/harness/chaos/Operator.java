@@ -90,7 +90,9 @@ final class Operator {
     }
   }
 
-  /** Keeps other plans waiting until some shard has moved, and starts any that they have stopped. */
+  /**
+   * Keeps other plans waiting until some shard has moved, and starts any that they have stopped.
+   */
   synchronized void awaitCutover(int dc) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!isAnyIn(dc, Set.of("moved", "finished"))) {

@@ -39,7 +39,23 @@ final class Mover {
 
   /** Returns the seconds from the first command to the last cutover. */
   double move(boolean throttle) {
-    return command("start", startBody(throttle), shard -> serves(shard, "row"));
+    return move(throttle, List.of());
+  }
+
+  /** The same, and shows each data center's statuses to its check. */
+  double move(boolean throttle, List<ForecastCheck> checks) {
+    long started = System.nanoTime();
+    admin.migration("start", startBody(throttle));
+    Supplier<List<JsonNode>> poll =
+        () -> {
+          List<JsonNode> statuses = admin.statuses();
+          for (int dc = 0; dc < Math.min(checks.size(), statuses.size()); dc++) {
+            checks.get(dc).see(statuses.get(dc), (System.nanoTime() - started) / 1e9);
+          }
+          return statuses.stream().flatMap(status -> status.path("shards").valueStream()).toList();
+        };
+    await("start", poll, shards -> shards.stream().allMatch(shard -> serves(shard, "row")));
+    return (System.nanoTime() - started) / 1e9;
   }
 
   /** Whether some row copy has yet to be verified. Earlier releases name no such copies. */

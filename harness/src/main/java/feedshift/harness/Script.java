@@ -35,6 +35,7 @@ final class Script {
   private final Admin admin;
   private final Mover mover;
   private final List<Phase> phases = new ArrayList<>();
+  private final List<ForecastCheck> forecasts = List.of(new ForecastCheck(), new ForecastCheck());
   private Usage usage;
   private int second;
   private long entries;
@@ -80,6 +81,7 @@ final class Script {
     if (!heavySenders.figures().isEmpty()) {
       more.set("heavy_senders", heavySenders.figures());
     }
+    forecasts.forEach(check -> more.withArrayProperty("stages").add(check.figures()));
     if (growth != null) {
       more.set("growth", growth.figures());
     }
@@ -139,7 +141,7 @@ final class Script {
   private void move() {
     listCopies = mover.listCopies(rig.cluster());
     moveBegan = System.nanoTime();
-    moveS = mover.move(plan.throttle());
+    moveS = mover.move(plan.throttle(), forecasts);
     wholeS = mover.hasTrailingCopies() ? Double.NaN : moveS;
     entries = mover.entries();
     rig.progress().say("  moved and verified %,d entries in %.1f s".formatted(entries, moveS));

@@ -12,7 +12,9 @@ class ForecastCheckTest {
     ForecastCheck check = new ForecastCheck();
     for (int second = 0; second <= 110; second++) {
       String state =
-          second < 70 ? "backfilling" : second < 95 ? "verifying" : second < 100 ? "ready" : "moved";
+          second < 70
+              ? "backfilling"
+              : second < 95 ? "verifying" : second < 100 ? "ready" : "moved";
       ObjectNode status = Json.MAPPER.createObjectNode();
       status.put("progress", second / 200.0).put("seconds_left", 200 - second);
       status.putArray("shards").addObject().put("state", state);

@@ -136,8 +136,10 @@ public final class ApplyBatch {
   private CpuTimes timesBefore = CpuTimes.UNKNOWN;
   private long leastFreeBytes;
   private @Nullable Long waitsSince;
+  private long[] fetchedFrom = {};
   private int fetching;
   private int keeping;
+  private long chunks;
   private int built;
   private boolean isSorting;
   private @Nullable StepPosts sorted;
@@ -235,6 +237,7 @@ public final class ApplyBatch {
   }
 
   private void startFetching() {
+    fetchedFrom = reached.clone();
     fetching = layout.partitions();
     Fetcher fetcher = new Fetcher();
     int atOnce = isFarBehind() ? CacheBudget.partitionsAtOnce(host) : layout.partitions();
@@ -345,6 +348,16 @@ public final class ApplyBatch {
     return manner.pacers().apply(cancelled);
   }
 
+  /** Null unless it is a paced replay that has fetched its whole range, and is building. */
+  @Nullable EarlyCatchUp beginCatchUp() {
+    Throttle throttle = manner.throttle();
+    if (throttle == null || chunks == 0 || fetching > 0 || !Arrays.equals(reached, target.positions())) {
+      return null;
+    }
+    long events = target.events() - Arrays.stream(fetchedFrom).sum();
+    return new EarlyCatchUp(node, manner.log(), throttle, shards, reached, events / chunks);
+  }
+
   /** Fetches for a later step of the same copies, while this one runs. */
   void fetchEarly(Cut before, Cut next, LogClient log) {
     queriesBetween(before, next).forEach(log::fetchEarly);
@@ -428,6 +441,7 @@ public final class ApplyBatch {
     @Override
     public void keep(int partition, LogApi.Changes changes, Runnable then) {
       bytes += changes.bytes();
+      chunks++;
       if (prepared != null && !prepared.has(changes)) {
         dropPrepared();
       }

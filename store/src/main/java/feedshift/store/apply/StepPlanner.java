@@ -58,9 +58,13 @@ final class StepPlanner {
     relays = new Relays(host, node.loop(), node.layout(), log, copies::lineage);
   }
 
-  /** A step for copies that stand at the same positions. */
-  ApplyBatch plan(ApplyBatch.Owner owner, List<ShardReplica> group, Cut target, Cut newest) {
-    ApplyBatch.Manner manner = manner(group, target, newest);
+  /**
+   * A step for copies that stand at the same positions.
+   *
+   * @param unrelayed the source for a replay that takes nothing from relays
+   */
+  ApplyBatch plan(ApplyBatch.Owner owner, List<ShardReplica> group, Cut target, Cut newest, ChangeSource unrelayed) {
+    ApplyBatch.Manner manner = manner(group, target, newest, unrelayed);
     long memory =
         CacheBudget.spool(host, manner.isReplay())
             + CacheBudget.extraSpool(host, node.role(), manner.isReplay());
@@ -86,7 +90,7 @@ final class StepPlanner {
         && copies.all().stream().noneMatch(copy -> copy.isLive);
   }
 
-  private ApplyBatch.Manner manner(List<ShardReplica> group, Cut target, Cut newest) {
+  private ApplyBatch.Manner manner(List<ShardReplica> group, Cut target, Cut newest, ChangeSource unrelayed) {
     ShardReplica first = group.getFirst();
     Scratch scratch =
         group.stream().anyMatch(copy -> serves(copy, newest))
@@ -113,7 +117,7 @@ final class StepPlanner {
       return manner(true, log, host.workers(), builders, null, scratch);
     }
     // Nodes end their builds at different times, so later rounds share the log's cache instead.
-    ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : log;
+    ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : unrelayed;
     relays.prepareFor(target.events());
     relays.setMayDerive(throttle.isHarmless() && node.view() == null);
     Throttle pace =

@@ -115,7 +115,9 @@ final class StepPlanner {
     // Nodes end their builds at different times, so later rounds share the log's cache instead.
     ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : log;
     relays.prepareFor(target.events());
-    relays.setMayDerive(throttle.isHarmless() && node.view() == null);
+    if (node.view() == null) {
+      relays.deriveOn(throttle.isHarmless() ? host.workers() : host.background());
+    }
     // The other copies carry a returning one's reads, so slowing it for their sake would not end.
     boolean isReturning = serves(first, target) && Arrays.stream(first.positions).sum() > 0;
     Throttle pace =
@@ -182,7 +184,7 @@ final class StepPlanner {
   private boolean isMoving(List<ShardReplica> group, Cut target) {
     return node.role() == Role.ROW
         && group.stream().noneMatch(copy -> serves(copy, target))
-        && Relays.areWorthwhile(node.layout(), node.layout().node(host.node()).dc());
+        && Relays.fitIn(host, node.layout());
   }
 
   /** Whether the cut has this store serve the copy's shard. */

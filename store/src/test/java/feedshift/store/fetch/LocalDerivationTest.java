@@ -83,7 +83,7 @@ class LocalDerivationTest {
     var query = new ChangesQuery(0, FROM, TO, new int[] {0, 1}, true);
 
     loop.execute(() ->
-        new LocalDerivation(host, loop, SHARDING, log)
+        new LocalDerivation(host, loop, SHARDING, log, host.workers())
             .fetch(query, () -> true, received::add, () -> {}));
     world.runFor(Duration.ofSeconds(1));
 

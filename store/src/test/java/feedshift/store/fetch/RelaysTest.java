@@ -2,7 +2,6 @@ package feedshift.store.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.core.api.FlowApi.Pace;
 import feedshift.core.api.FlowApi.PaceBounds;
 import feedshift.core.api.LogApi;
 import feedshift.core.config.ClusterConfig;
@@ -62,8 +61,7 @@ class RelaysTest {
   private BiPredicate<Integer, Long> isDamaged = (_, _) -> false;
   private final List<Long> derived = new ArrayList<>();
   private @Nullable PaceBounds pace;
-  private @Nullable Pace[] paces = new Pace[LOG_NODES];
-  private final int[] askedForEvents = new int[LOG_NODES];
+  private long askedForEvents;
   private int slowFollower = -1;
   private int deriving;
   private int mostAtOnce;
@@ -129,15 +127,11 @@ class RelaysTest {
   }
 
   @Test
-  void relaysOfferToDeriveOnlyForALogNodeThatIsShortOfTime() {
-    paces = new Pace[] {null, new Pace(0.3, 1, Pace.PROCESSORS), new Pace(0.5, 2, Pace.PROCESSORS)};
-    all().forEach(replay -> replay.relays.setMayDerive(true));
+  void relaysOfferToDeriveEveryChunk() {
+    all().forEach(replay -> replay.relays.deriveOn(Runnable::run));
     startAll();
     await(all());
-    assertThat(askedForEvents[1]).isGreaterThan((int) CHUNKS * 2 / 5);
-    assertThat(askedForEvents[2])
-        .as("until each relay has had an answer")
-        .isLessThan(3 * ROW_NODES);
+    assertThat(askedForEvents).isGreaterThanOrEqualTo(CHUNKS);
   }
 
   @Test
@@ -302,7 +296,7 @@ class RelaysTest {
     }
     long from = query.from().east();
     derived.add(from);
-    askedForEvents[replica] += query.takesEvents() ? 1 : 0;
+    askedForEvents += query.takesEvents() ? 1 : 0;
     sentBy[replica] += (long) query.shards().length * SLICE_BYTES;
     mostAtOnce = Math.max(mostAtOnce, ++deriving);
     CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
@@ -326,7 +320,7 @@ class RelaysTest {
           if (isDamaged.test(replica, from)) {
             changes.shards().forEach(slice -> slice[1]++);
           }
-          answer.complete(paces[replica] == null ? changes : changes.at(paces[replica]));
+          answer.complete(changes);
         });
     return answer;
   }

@@ -3,6 +3,8 @@ package feedshift.views.changes;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Sharding;
+import feedshift.core.event.Event;
+import feedshift.core.event.EventType;
 import feedshift.core.event.EventView;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
@@ -24,6 +26,11 @@ public final class RangeEvents {
 
   /** In the place of an event's size, this says that the place of the next event follows. */
   private static final int JUMP = 0;
+
+  /** In that place, these stand for a like or an unlike, of which only three ids follow. */
+  private static final int LIKE = 1;
+
+  private static final int UNLIKE = 2;
 
   private static final Dc[] STREAMS = Dc.values();
 
@@ -54,7 +61,14 @@ public final class RangeEvents {
       piece.putVarLong(JUMP).putVarLong(code);
     }
     expected = following(code);
-    if (piece.putSized(event.array(), event.offset(), event.length()).size() >= PIECE_BYTES) {
+    if (event.type() == EventType.LIKE || event.type() == EventType.UNLIKE) {
+      // It only raises counters, so its id and time would be two fifths of its bytes for nothing.
+      piece.putByte(event.type() == EventType.LIKE ? LIKE : UNLIKE);
+      piece.putLong(event.actor()).putLong(event.subject()).putLong(event.post());
+    } else {
+      piece.putSized(event.array(), event.offset(), event.length());
+    }
+    if (piece.size() >= PIECE_BYTES) {
       endPiece();
     }
   }
@@ -79,20 +93,32 @@ public final class RangeEvents {
   public static ChangeWriter unpack(List<byte[]> pieces, Sharding sharding, Place from, Place to) {
     ChangeWriter writer = new ChangeWriter(sharding, siblingsIn(pieces.getFirst()), from, to);
     EventView event = new EventView();
+    ByteWriter like = new ByteWriter();
     long code = 0;
     for (byte[] piece : pieces.subList(1, pieces.size())) {
       for (ByteReader in = new ByteReader(piece); in.hasRemaining(); ) {
         int size = in.getSize();
         if (size == JUMP) {
           code = in.getVarLong();
+          continue;
+        }
+        if (size == LIKE || size == UNLIKE) {
+          readLike(size == LIKE ? EventType.LIKE : EventType.UNLIKE, in, like.clear());
+          event.wrap(like.array(), 0, like.size());
         } else {
           event.wrap(piece, in.skip(size), size);
-          writer.add(event, STREAMS[(int) (code >> 1) & 1], code >> 2, (code & 1) != 0);
-          code = following(code);
         }
+        writer.add(event, STREAMS[(int) (code >> 1) & 1], code >> 2, (code & 1) != 0);
+        code = following(code);
       }
     }
     return writer;
+  }
+
+  private static void readLike(EventType type, ByteReader in, ByteWriter out) {
+    long actor = in.getLong();
+    long author = in.getLong();
+    new Event(actor, 0, 0, type, author, in.getLong(), 0, null, null).write(out);
   }
 
   private static List<Long2ObjectMap<List<PostRecord>>> siblingsIn(byte[] piece) {

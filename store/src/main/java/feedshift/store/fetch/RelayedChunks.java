@@ -14,13 +14,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +31,19 @@ import org.jspecify.annotations.Nullable;
  * The chunks that this node relays. It fetches one, for all the circle's shards, when its own
  * replay gets there, and keeps it until the others have taken their parts or the room is needed.
  *
- * <p>A node that asks early waits for that. Every node is some chunks' relay, so none gets far
- * ahead of the slowest, and few chunks are kept at a time. A node that has waited in vain is not
- * made to wait again until the two are back in step.
+ * <p>A node that asks early waits for that, and few chunks are kept at a time. If this node falls
+ * behind, it passes its chunks on to their substitutes, which halves its work. It does so only while
+ * the other relays have room for what it has yet to take. Past that the others wait for it, since the
+ * log would have to read those chunks again. A node that has waited in vain is not made to wait again
+ * until the two are back in step.
  */
 final class RelayedChunks {
   static final Duration PATIENCE = Duration.ofSeconds(3);
-  private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /** Nodes in step reach a chunk within less than this of each other. */
+  private static final long BEHIND_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final long KEPT_IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private record Start(int partition, LogApi.Place from) {
@@ -55,8 +64,15 @@ final class RelayedChunks {
   private final Host host;
   private final ChangeSource log;
   private final int[] shards;
+  private final Supplier<Circle> circle;
   private final LinkedHashMap<Start, Chunk> chunks = new LinkedHashMap<>();
   private final List<Request> waiting = new ArrayList<>();
+
+  /** The chunks that it has left to their substitutes, and that its own replay has yet to reach. */
+  private final Set<Start> passedOn = new HashSet<>();
+
+  /** The chunks that it will load as their substitute, if their relays do not give them. */
+  private final Set<Start> standingBy = new HashSet<>();
 
   /** For each partition, what this node's own replay has asked for last. */
   private final @Nullable ChangesQuery[] ownPlace;
@@ -65,11 +81,14 @@ final class RelayedChunks {
   private final BitSet farAhead = new BitSet();
 
   private long bytes;
+  private long largestChunkBytes;
   private long usedAt;
+  private boolean hasTakers;
 
   /** {@code shards} are consecutive, and are those that the circle's nodes may ask for. */
   RelayedChunks(
-      Host host, Loop loop, Layout layout, ChangeSource log, int[] shards, LongSupplier lineage) {
+      Host host, Loop loop, Layout layout, ChangeSource log, int[] shards, Supplier<Circle> circle, LongSupplier lineage) {
+    this.circle = circle;
     this.host = host;
     this.log = log;
     this.shards = shards;
@@ -85,6 +104,7 @@ final class RelayedChunks {
           Request request = new Request(node, query, host.nanoTime(), new CompletableFuture<>());
           loop.execute(() -> {
             usedAt = host.nanoTime();
+            hasTakers = true;
             if (!settle(request)) {
               waiting.add(request);
             }
@@ -97,18 +117,43 @@ final class RelayedChunks {
   /** Notes how far this node's own replay is. */
   void reached(ChangesQuery query) {
     ownPlace[query.partition()] = query;
+    passedOn.removeIf(it -> it.partition() == query.partition() && query.from().holds(it.from()));
     waiting.removeIf(
         request -> request.query().partition() == query.partition() && settle(request));
   }
 
-  /** Fetches a chunk for this node's own replay, and for so many others. */
+  /** Whether another node has lately asked for a chunk. */
+  boolean hasTakers() {
+    return hasTakers;
+  }
+
+  /** Whether the others were sent to the chunk's substitute. Ask before {@link #reached}. */
+  boolean hasPassedOn(ChangesQuery query) {
+    return passedOn.contains(Start.of(query));
+  }
+
+  /** Has requests for a chunk wait, until this node knows whether it must load it. */
+  void standBy(ChangesQuery query) {
+    standingBy.add(Start.of(query));
+  }
+
+  void standDown(ChangesQuery query) {
+    standingBy.remove(Start.of(query));
+    settleAllFor(Start.of(query));
+  }
+
+  private void settleAllFor(Start start) {
+    waiting.removeIf(request -> Start.of(request.query()).equals(start) && settle(request));
+  }
+
+  /** Fetches a chunk for this node's own replay, and for the rest of the circle. */
   void load(
       ChangesQuery query,
-      int takers,
       BooleanSupplier isWanted,
       Consumer<Changes> onChanges,
       Runnable otherwise) {
     Start start = Start.of(query);
+    int takers = circle.get().nodes().length - 1;
     if (takers == 0 || !covers(query) || chunks.containsKey(start)) {
       otherwise.run();
       return;
@@ -124,7 +169,8 @@ final class RelayedChunks {
           usedAt = host.nanoTime();
           chunk.changes = changes;
           bytes += changes.bytes();
-          waiting.removeIf(request -> Start.of(request.query()).equals(start) && settle(request));
+          largestChunkBytes = Math.max(largestChunkBytes, changes.bytes());
+          settleAllFor(start);
           trimTo(CacheBudget.relay(host));
           onChanges.accept(partFor(query, changes));
         },
@@ -147,11 +193,15 @@ final class RelayedChunks {
     Chunk chunk = covers(query) ? chunks.get(Start.of(query)) : null;
     int pair = Math.max(0, request.node()) * ownPlace.length + query.partition();
     boolean isOverdue = host.nanoTime() - request.since() > PATIENCE.toNanos();
+    if (chunk == null && covers(query) && passesOn(request)) {
+      return refuse(request, Refused.Reason.NOT_READY, "the relay is behind");
+    }
     if (chunk == null) {
       if (isOverdue) {
         farAhead.set(pair);
       }
-      return (farAhead.get(pair) || !covers(query) || !isToCome(query))
+      boolean mayCome = isToCome(query) || standingBy.contains(Start.of(query));
+      return (farAhead.get(pair) || !covers(query) || !mayCome)
           && refuse(request, Refused.Reason.NOT_READY, "the relay lacks this range");
     }
     Changes changes = chunk.changes;
@@ -169,6 +219,22 @@ final class RelayedChunks {
     }
     request.answer().complete(partFor(query, changes));
     return true;
+  }
+
+  /** Whether a chunk that it has not loaded is left to its substitute, for all who ask. */
+  private boolean passesOn(Request request) {
+    ChangesQuery query = request.query();
+    if (circle.get().relayOf(query) != host.node()
+        || circle.get().substituteFor(query) == Circle.NOBODY) {
+      return false;
+    }
+    boolean isBehind = !passedOn.isEmpty() || host.nanoTime() - request.since() > BEHIND_NANOS;
+    // Each other relay keeps about as many chunks for this node as it has passed on.
+    boolean hasRoom = (passedOn.size() + 1) * largestChunkBytes <= CacheBudget.relay(host) / 3;
+    if (isBehind && hasRoom && largestChunkBytes > 0 && isToCome(query)) {
+      passedOn.add(Start.of(query));
+    }
+    return hasPassedOn(query);
   }
 
   private boolean isToCome(ChangesQuery query) {
@@ -213,6 +279,8 @@ final class RelayedChunks {
     if (host.nanoTime() - usedAt > KEPT_IDLE_NANOS) {
       trimTo(0);
       farAhead.clear();
+      passedOn.clear();
+      hasTakers = false;
     }
   }
 

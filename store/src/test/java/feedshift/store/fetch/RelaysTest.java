@@ -36,8 +36,8 @@ class RelaysTest {
   private static final int SLICE_BYTES = 100;
   private static final long ONE_COPY = CHUNKS * SHARDS * SLICE_BYTES;
 
-  /** With a node gone, a ninth of the chunks leave the log for each team. */
-  private static final long WITHOUT_ONE_RELAY = ONE_COPY * 13 / 10;
+  /** With a node gone, substitutes relay its chunks. */
+  private static final long WITHOUT_ONE_RELAY = ONE_COPY * 102 / 100;
 
   private final SimWorld world = new SimWorld(1);
   private final Layout layout =
@@ -70,7 +70,7 @@ class RelaysTest {
     world.setMachine(2, 12 * 30 * SHARDS * SLICE_BYTES); // a relay has room for 30 chunks
     for (int node = 0; node < LOG_NODES; node++) {
       int replica = node;
-      world.host(node).serve(LogApi.CHANGES, (_, query) -> derive(replica, query));
+      world.host(node).serve(LogApi.CHANGES, (caller, query) -> derive(caller, replica, query));
     }
     for (int node = 0; node < ROW_NODES; node++) {
       boot(node);
@@ -140,6 +140,18 @@ class RelaysTest {
     startAll();
     await(all());
     assertSent(ONE_COPY * 101 / 100);
+  }
+
+  /** Relaying is half of a node's work, as at full scale. Waiting for this one would take 40 s. */
+  @Test
+  void aNodeAtHalfSpeedLeavesItsRelayingToTheOthers() {
+    for (Replay replay : replays) {
+      replay.keepTime = Duration.ofMillis(replay.equals(replays[ODD]) ? 20 : 10);
+      replay.relayTime = replay.keepTime.multipliedBy(ROW_NODES);
+    }
+    startAll();
+    assertThat(await(all())).isLessThan(Duration.ofSeconds(27));
+    assertSent(ONE_COPY * 102 / 100);
   }
 
   @Test
@@ -289,13 +301,17 @@ class RelaysTest {
     world.runFor(Duration.ofMillis(1));
   }
 
-  private CompletableFuture<LogApi.Changes> derive(int replica, LogApi.ChangesQuery query) {
+  private CompletableFuture<LogApi.Changes> derive(int caller, int replica, LogApi.ChangesQuery query) {
     if (query.pace() != null && deriving > 0) {
       // A paced log node takes one chunk at a time here, and has the other callers ask again.
       return CompletableFuture.failedFuture(new Refused(Refused.Reason.OVERLOADED, "paced"));
     }
     long from = query.from().east();
     derived.add(from);
+    if (query.shards().length == SHARDS) {
+      Replay relay = replays[caller - LOG_NODES];
+      var _ = relay.work(relay.relayTime);
+    }
     askedForEvents += query.takesEvents() ? 1 : 0;
     sentBy[replica] += (long) query.shards().length * SLICE_BYTES;
     mostAtOnce = Math.max(mostAtOnce, ++deriving);
@@ -333,6 +349,11 @@ class RelaysTest {
     final List<Integer> sources = new ArrayList<>();
     final List<Runnable> held = new ArrayList<>();
     Duration keepTime = Duration.ZERO;
+
+    /** What a chunk that it relays takes from its time for keeping. */
+    Duration relayTime = Duration.ZERO;
+
+    long busyUntil;
     long end;
     boolean isPaused;
 
@@ -380,7 +401,13 @@ class RelaysTest {
       }
       received.add(chunk);
       sources.add(changes.replica());
-      loop.schedule(keepTime, then);
+      loop.schedule(work(keepTime), then);
+    }
+
+    /** Returns when that work ends, after all that is queued. */
+    Duration work(Duration time) {
+      busyUntil = Math.max(busyUntil, world.nanoTime()) + time.toNanos();
+      return Duration.ofNanos(busyUntil - world.nanoTime());
     }
 
     @Override

@@ -1,11 +1,23 @@
 package feedshift.runtime;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A growing byte array. */
 public final class ByteWriter {
+  /** A smaller array is quicker to copy than to pass on by itself. */
+  private static final int LEAST_BORROWED_BYTES = 16 << 10;
+
+  /** An array that belongs before the writer's own byte at an offset. */
+  private record Borrowed(int offset, byte[] array) {}
+
   private byte[] bytes;
   private int size;
+  private @Nullable List<Borrowed> borrowed;
+  private long borrowedBytes;
 
   public ByteWriter() {
     this(64);
@@ -13,6 +25,34 @@ public final class ByteWriter {
 
   public ByteWriter(int capacity) {
     bytes = new byte[capacity];
+  }
+
+  /**
+   * A writer for one large message, to which a {@link Codec} lends the large arrays instead of
+   * copying them. Only {@link #parts} and {@link #length} include those.
+   */
+  public static ByteWriter borrowing() {
+    ByteWriter out = new ByteWriter();
+    out.borrowed = new ArrayList<>();
+    return out;
+  }
+
+  /** All that was written, in order. */
+  public List<ByteBuffer> parts() {
+    List<ByteBuffer> parts = new ArrayList<>();
+    int done = 0;
+    for (Borrowed each : borrowed == null ? List.<Borrowed>of() : borrowed) {
+      parts.add(ByteBuffer.wrap(bytes, done, each.offset() - done));
+      parts.add(ByteBuffer.wrap(each.array()));
+      done = each.offset();
+    }
+    parts.add(ByteBuffer.wrap(bytes, done, size - done));
+    return parts;
+  }
+
+  /** The size of all the {@link #parts}. */
+  public long length() {
+    return size + borrowedBytes;
   }
 
   /** The backing array, good until the next write. */
@@ -93,8 +133,20 @@ public final class ByteWriter {
     return putSized(from, 0, from.length);
   }
 
+  void putSizedOrBorrow(byte[] from) {
+    if (borrowed == null || from.length < LEAST_BORROWED_BYTES) {
+      putSized(from);
+    } else {
+      borrowed.add(new Borrowed(putVarLong(from.length).size, from));
+      borrowedBytes += from.length;
+    }
+  }
+
   /** Makes room in one step, where doubling would leave as much again in garbage. */
   void expect(long more) {
+    if (borrowed != null) {
+      return;
+    }
     // A little extra, or the small fields that follow would double it after all.
     ensure((int) Math.min(more + more / 16, Integer.MAX_VALUE / 2));
   }

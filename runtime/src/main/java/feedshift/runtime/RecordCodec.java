@@ -81,7 +81,7 @@ enum RecordCodec {
                   out.putSized(value.getBytes(StandardCharsets.UTF_8)),
               in -> new String(in.getSized(), StandardCharsets.UTF_8));
       case "byte[]" ->
-          codec((byte[] value, ByteWriter out) -> out.putSized(value), ByteReader::getSized);
+          codec((byte[] value, ByteWriter out) -> out.putSizedOrBorrow(value), ByteReader::getSized);
       case "int[]" -> codec(RecordCodec::writeInts, RecordCodec::readInts);
       case "long[]" -> codec(RecordCodec::writeLongs, RecordCodec::readLongs);
       default -> throw new IllegalArgumentException("no codec for " + raw);
@@ -227,6 +227,7 @@ enum RecordCodec {
     return codec(
         (Object value, ByteWriter out) -> {
           int start = hasLength ? out.putInt(0).size() : 0;
+          long before = out.length();
           int end = fields.length;
           while (end > 0
               && fields[end - 1].mayBeLeftOut
@@ -237,7 +238,7 @@ enum RecordCodec {
             fields[i].write(value, out);
           }
           if (hasLength) {
-            Bytes.setInt(out.array(), start - Integer.BYTES, out.size() - start);
+            Bytes.setInt(out.array(), start - Integer.BYTES, (int) (out.length() - before));
           }
         },
         whole -> {

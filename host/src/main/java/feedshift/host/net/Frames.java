@@ -44,9 +44,18 @@ public final class Frames {
   }
 
   public static <R> ByteWriter answer(long callId, Method<?, R> method, R answer) {
-    ByteWriter out = scratch().putVarLong(callId).putByte(0);
-    method.answer().write(answer, out);
-    return out.size() > MAX_BYTES ? refusal(callId, tooLarge(method)) : out;
+    return answer(callId, method, answer, scratch());
+  }
+
+  /** A frame of its own, which shares the answer's large arrays. */
+  public static <R> ByteWriter bulkAnswer(long callId, Method<?, R> method, R answer) {
+    ByteWriter out = answer(callId, method, answer, ByteWriter.borrowing());
+    return out.equals(SCRATCH.get()) ? detach(out) : out;
+  }
+
+  private static <R> ByteWriter answer(long callId, Method<?, R> method, R answer, ByteWriter out) {
+    method.answer().write(answer, out.putVarLong(callId).putByte(0));
+    return out.length() > MAX_BYTES ? refusal(callId, tooLarge(method)) : out;
   }
 
   public static ByteWriter refusal(long callId, Refused refusal) {

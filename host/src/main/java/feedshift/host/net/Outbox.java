@@ -1,8 +1,10 @@
 package feedshift.host.net;
 
+import feedshift.runtime.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -28,10 +30,15 @@ final class Outbox {
     bytes += needed;
   }
 
-  /** Adds a frame without copying it. The caller must not use the array again. */
-  void adopt(byte[] body, int length) {
+  /** Adds a frame without copying it. The caller must not use the writer again. */
+  void adopt(ByteWriter body) {
+    int length = Math.toIntExact(body.length());
     buffers.add(ByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES).writeIntLE(length));
-    buffers.add(Unpooled.wrappedBuffer(body, 0, length));
+    for (ByteBuffer part : body.parts()) {
+      if (part.hasRemaining()) {
+        buffers.add(Unpooled.wrappedBuffer(part));
+      }
+    }
     bytes += Integer.BYTES + length;
   }
 

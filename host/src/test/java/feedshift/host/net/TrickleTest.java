@@ -24,7 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TrickleTest {
   private static final Method<Piece, Piece> PIECE = Method.of(9, "piece", Piece.class, Piece.class);
 
-  record Piece(boolean isSliced, byte[] bytes) implements Bulk {
+  record Piece(byte[] content, boolean isSliced) implements Bulk {
+    @Override
+    public long bytes() {
+      return content.length;
+    }
+
     @Override
     public boolean isSlicedBy(int node) {
       return isSliced;
@@ -53,8 +58,8 @@ class TrickleTest {
       List<CompletableFuture<Piece>> answers = new ArrayList<>();
       long began = System.nanoTime();
       for (int i = 0; i < 44; i++) {
-        Piece piece = new Piece(i % 2 == 0, new byte[1 << (i / 2)]);
-        random.nextBytes(piece.bytes());
+        Piece piece = new Piece(new byte[1 << (i / 2)], i % 2 == 0);
+        random.nextBytes(piece.content());
         CompletableFuture<Piece> answer = new CompletableFuture<>();
         loop.execute(() ->
             loop.call(
@@ -63,8 +68,9 @@ class TrickleTest {
         answers.add(answer);
       }
       for (int i = 0; i < sent.size(); i++) {
-        assertThat(Arrays.mismatch(answers.get(i).join().bytes(), sent.get(i).bytes()))
+        assertThat(Arrays.mismatch(answers.get(i).join().content(), sent.get(i).content()))
             .isNegative();
+        assertThat(answers.get(i).join().isSliced()).isEqualTo(sent.get(i).isSliced());
       }
       assertThat(System.nanoTime() - began).as("4 MB at 100 MB/s").isGreaterThan(35_000_000);
       assertThat(cluster.crashes).isEmpty();

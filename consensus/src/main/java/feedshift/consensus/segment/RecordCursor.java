@@ -14,6 +14,7 @@ public final class RecordCursor {
   private static final int BODY_CHECKSUM = 28;
   private static final int FIRST_READ_BYTES = SparseIndex.SPACING_BYTES + 4096;
   private static final int LARGEST_READ_BYTES = 384 << 10;
+  private static final int LARGE_RECORD_BYTES = LARGEST_READ_BYTES / 8;
 
   private final Records segment;
   private byte[] buffer = new byte[0];
@@ -150,10 +151,12 @@ public final class RecordCursor {
     if (offset + length > segment.size()) {
       return false;
     }
-    int wanted =
-        (int) Math.min(Math.max(length + HEADER_BYTES, readBytes), segment.size() - offset);
+    // A record that a read cuts short is read again, so a large one ends the read with the next
+    // header.
+    int ahead = length > LARGE_RECORD_BYTES ? 0 : readBytes;
+    int wanted = (int) Math.min(Math.max(length + HEADER_BYTES, ahead), segment.size() - offset);
     if (buffer.length < wanted) {
-      buffer = new byte[wanted];
+      buffer = new byte[Math.max(wanted, Math.min(2 * buffer.length, LARGEST_READ_BYTES * 3))];
     }
     readBytes = Math.min(readBytes * 4, LARGEST_READ_BYTES);
     bufferStart = offset;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and reads ranges of committed events, from memory, disk or the archive. Safe on any thread,
@@ -97,8 +98,21 @@ public final class LogReader {
 
   /** The {@link StreamChecksum} of a stream up to a committed position. */
   public long checksumAt(Dc stream, long position) {
+    LogPoint known = landmarkAt(stream, position);
     // The entry that reached the position may be very old, so this works back from the next one.
-    return checksumAt(stream, position, pointOf(stream, position));
+    return known != null
+        ? known.checksum(stream)
+        : checksumAt(stream, position, pointOf(stream, position));
+  }
+
+  /** A replay's chunks start where a search has stopped, so their checksums need no read. */
+  private @Nullable LogPoint landmarkAt(Dc stream, long position) {
+    synchronized (landmarks) {
+      int at = Search.firstPassing(landmarks, point -> point.place().position(stream) >= position);
+      return at < landmarks.size() && landmarks.get(at).place().position(stream) == position
+          ? landmarks.get(at)
+          : null;
+    }
   }
 
   /**
@@ -112,7 +126,9 @@ public final class LogReader {
       long last = to.position(stream) - 1;
       if (from.position(stream) <= last) {
         start[stream.ordinal()] = checksumAt(stream, from.position(stream));
-        end[stream.ordinal()] = checksumAt(stream, last + 1, pointOf(stream, last));
+        LogPoint known = landmarkAt(stream, last + 1);
+        end[stream.ordinal()] =
+            checksumAt(stream, last + 1, known != null ? known : pointOf(stream, last));
       }
     }
     return new LogApi.Ends(

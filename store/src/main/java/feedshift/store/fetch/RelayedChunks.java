@@ -229,12 +229,16 @@ final class RelayedChunks {
       return false;
     }
     boolean isBehind = !passedOn.isEmpty() || host.nanoTime() - request.since() > BEHIND_NANOS;
-    // Each other relay keeps about as many chunks for this node as it has passed on.
-    boolean hasRoom = (passedOn.size() + 1) * largestChunkBytes <= CacheBudget.relay(host) / 3;
-    if (isBehind && hasRoom && largestChunkBytes > 0 && isToCome(query)) {
+    if (isBehind && othersHaveRoom() && isToCome(query)) {
       passedOn.add(Start.of(query));
     }
     return hasPassedOn(query);
+  }
+
+  /** Each other relay keeps about as many chunks for this node as it has passed on. */
+  private boolean othersHaveRoom() {
+    long kept = (passedOn.size() + 1) * largestChunkBytes;
+    return passedOn.isEmpty() || (kept > 0 && kept <= CacheBudget.relay(host) / 3);
   }
 
   private boolean isToCome(ChangesQuery query) {

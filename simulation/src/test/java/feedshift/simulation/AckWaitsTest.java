@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,8 @@ class AckWaitsTest {
   private final SplittableRandom random = world.random().split();
   private final List<Double> millis = new ArrayList<>();
   private long nextId;
+  private int postsPercent;
+  private @Nullable Long recentIdentities;
 
   /**
    * The last two cases are busy hosts, on which a commit takes longer than both turns together. In
@@ -71,6 +74,26 @@ class AckWaitsTest {
     assertThat(millis.get(millis.size() * 99 / 100)).isLessThan(2 * 2 + 2 * 0.3 + 2 + 2);
   }
 
+  /** Once a partition has old identities, each append with a post is first looked up among them. */
+  @Test
+  void postsInAnOldClusterDoNotTakeTurnsWithTheOtherWrites() {
+    postsPercent = 5;
+    recentIdentities = 100_000L;
+    warmUp(start(4, 4, 6, 1500, 1000));
+    double young = medianOver(COUNTED);
+    // The first generation of identities retires within this time.
+    world.runFor(COUNTED);
+
+    assertThat(medianOver(COUNTED)).isLessThan(young + 0.5);
+  }
+
+  private double medianOver(Duration time) {
+    millis.clear();
+    world.runFor(time);
+    millis.sort(null);
+    return millis.get(millis.size() / 2);
+  }
+
   private void warmUp(Cluster cluster) {
     App app = new App(cluster);
     for (Dc dc : Dc.values()) {
@@ -104,7 +127,7 @@ class AckWaitsTest {
         nodes.add(shape.node(dc, i, Role.GATEWAY));
       }
     }
-    Cluster cluster = new Cluster(world, shape, plain.withNodes(nodes), new Diary(world));
+    Cluster cluster = new Cluster(world, shape, plain.withNodes(nodes).withLog(recentIdentities, null), new Diary(world));
     Duration third = Duration.ofNanos(1000 * roundTripMicros / 3);
     for (int from : cluster.all()) {
       world.setSyncTime(from, Duration.ofNanos(1000 * syncMicros));
@@ -115,14 +138,20 @@ class AckWaitsTest {
     return cluster;
   }
 
+  private String nextEvent(App app) {
+    long actor = random.nextInt(1_000_000);
+    return actor % 100 < postsPercent
+        ? app.checkin(actor, nextId++, 7)
+        : app.like(actor, nextId++, 1, 1);
+  }
+
   private void keepWriting(Cluster cluster, App app, Dc dc) {
     int[] gateways = cluster.nodes(dc, Role.GATEWAY);
     long sent = world.nanoTime();
     cluster.send(
         gateways[random.nextInt(gateways.length)],
         App.write(
-            App.each(
-                0, EVENTS_IN_A_WRITE, _ -> app.like(random.nextInt(1_000_000), nextId++, 1, 1))),
+            App.each(0, EVENTS_IN_A_WRITE, _ -> nextEvent(app))),
         reply -> {
           assertThat(reply.status()).isEqualTo(200);
           millis.add((world.nanoTime() - sent) / 1e6);

@@ -55,6 +55,26 @@ final class ColdLookups {
     lastTurnNanos = partition.host().nanoTime() - ARCHIVE_PATIENCE.toNanos();
   }
 
+  /**
+   * Starts the lookups of small live appends while they wait for the next entry, so that they do not
+   * miss it. The others wait in the inbox, which has more room.
+   */
+  void startEarly(Inbox inbox) {
+    IdentityIndex index = indexKeeper.index();
+    if (!index.hasOld()) {
+      return;
+    }
+    long[] room = {maxBytes / 4 - heldBytes};
+    inbox
+        .takeNew(request -> {
+          boolean starts =
+              !request.isBulk() && request.weight() <= room[0] && index.needsOld(request.events());
+          room[0] -= starts ? request.weight() : 0;
+          return starts;
+        })
+        .forEach(this::start);
+  }
+
   /** Starts the lookup for an append, which {@link #takeDone} gives back later, or refuses it. */
   void start(Inbox.Request request) {
     // Imports get half the room, so that they cannot crowd out ordinary posts.

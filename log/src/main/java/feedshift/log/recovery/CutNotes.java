@@ -106,7 +106,7 @@ public final class CutNotes {
     List<Noted> known = notes;
     isSaving = true;
     loop.offload(
-        partition.host().workers(),
+        partition.host().syncers(),
         () -> {
           try {
             return save(known, cuts);

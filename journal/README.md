@@ -39,6 +39,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [old-identities](old-identities.md) | filters only for recent identities, and the rest filed by event time |
 | [archive](archive.md) | each replica archives its own segments, and only its own threads wait |
 | [acks](acks.md) | appends are pipelined, and a leader on a starved machine hands over |
+| [syncs-beside-the-leader](syncs-beside-the-leader.md) | a leader syncs on another thread, and a commit still waits for its disk |
 | [transfers](transfers.md) | large answers are judged by their progress, and the mirror sizes its window |
 | [erasure](erasure.md) | texts are erased in place, in passes that read everything, and archive objects keep their keys |
 | [loading-history](loading-history.md) | imports find the pace of the slowest store |
@@ -108,6 +109,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [optional-views](optional-views.md) | a view is a separate store beside each copy |
 | [move-without-idle-cores](move-without-idle-cores.md) | where the full move's 200 s went, and six changes |
 | [relays-derive](relays-derive.md) | relays derive changes for a busy log |
+| [the-log-sends-bytes](the-log-sends-bytes.md) | relays always derive, each chunk has a substitute relay, and counters are not summed |
 | [one-core-machines](one-core-machines.md) | what did not fit one core and 4 GiB |
 | [list-overflow](list-overflow.md) | a full list store overflows onto its disk |
 | [keyed-views](keyed-views.md) | views are keyed with a secret, and rebuilt while they serve |

@@ -20,7 +20,7 @@ This is a profile of 0.10.0's fetch at a fifth of `box`, on eight cores. The row
 | read from segments | 2.4 GB, for logs of 0.7 GB |
 | the largest sources of garbage | buffers for deriving, the buffers for reading segments, and one frame of 4 MiB for each answer |
 
-**The collector cost more than the deriving.** Changes stayed in the log's cache for the other row nodes, long enough to grow old. I had taken the threefold reading for one scan for each row node. But the cache did share those. Two sides read the log twice, and searches, checksums and reads that cut a large entry short made up the rest.
+**The collector cost more than the deriving.** Changes stayed in the log's cache for the other row nodes, long enough to grow old. I had taken the threefold reading for one scan for each row node. But by the code, the two sides of the row nodes caused one scan each. I put the rest down to searches, checksums, and reads that cut a large entry short.
 
 ## The changes
 

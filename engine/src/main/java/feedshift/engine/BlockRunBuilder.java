@@ -17,6 +17,14 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
       return null;
     }
 
+    /** How the table's cells are to be packed, if at all. */
+    default @Nullable Packing packingOf(Table table) {
+      return null;
+    }
+
+    /** Comes after the last segment of a table whose blocks are packed. */
+    default void addDictionary(Table table, byte[] dictionary) {}
+
     void addBlock(byte[] block, int length);
 
     void endSegment(Table table, SegmentDraft segment);
@@ -39,6 +47,8 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   private final ByteReader counted = new ByteReader();
   private @Nullable Table table;
   private CellIndex.@Nullable Sizes sizes;
+  private Packing.@Nullable ValuePacker valuePacker;
+  private @Nullable PackedBlockWriter packed;
   private int blockBytes;
   private int blockCells;
   private int cellsInBlock;
@@ -65,15 +75,36 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
         next.merger() instanceof Table.RowMerger ? WHOLE_ROW_BLOCK_BYTES : ROW_BLOCK_BYTES;
     blockBytes = next.readByRow() ? rowBytes : CELL_BLOCK_BYTES;
     blockCells = next.readByRow() ? Integer.MAX_VALUE : CELL_BLOCK_CELLS;
+    valuePacker = null;
+    packed = null;
+    switch (output.packingOf(next)) {
+      case null -> {}
+      case Packing.OfValues packing -> valuePacker = packing.newPacker();
+      case Packing.OfBlocks packing -> {
+        packed = new PackedBlockWriter(packing);
+        blockBytes = packing.valueBytes();
+        blockCells = CellList.MOST_CELLS;
+      }
+    }
     lastRow = -1;
     return this;
   }
 
   @Override
   public void add(long row, long column, byte[] value, int offset, int length) {
+    if (valuePacker == null) {
+      store(row, column, value, offset, length);
+    } else {
+      valuePacker.pack(counted.wrap(value, offset, length));
+      store(row, column, counted.array(), counted.position(), counted.remaining());
+    }
+  }
+
+  private void store(long row, long column, byte[] value, int offset, int length) {
     Table current = checkOrder(table, row, column, lastRow, lastColumn);
+    int filled = packed == null ? block.size() : packed.valueBytes();
     boolean newRow = row != lastRow;
-    if (cellsInBlock > 0 && (cellsInBlock == blockCells || block.size() + length > blockBytes)) {
+    if (cellsInBlock > 0 && (cellsInBlock == blockCells || filled + length > blockBytes)) {
       endBlock();
       if (output.isFull(segment)) {
         endSegment(current);
@@ -82,6 +113,10 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     if (cellsInBlock++ == 0) {
       segment.rows.add(row);
       segment.columns.add(newRow ? 0 : column);
+    }
+    if (packed != null) {
+      packed.add(row, column, value, offset, length);
+    } else if (cellsInBlock == 1) {
       block.add(0, column, value, offset, length);
     } else {
       block.add(row - lastRow, newRow ? column : column - lastColumn, value, offset, length);
@@ -115,8 +150,8 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   }
 
   private void endBlock() {
-    int length = block.seal();
-    output.addBlock(block.array(), length);
+    int length = packed == null ? block.seal() : packed.seal();
+    output.addBlock(packed == null ? block.array() : packed.array(), length);
     segment.offsets.add(segment.blockBytes() + length);
     cellsInBlock = 0;
   }
@@ -131,6 +166,9 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     if (table != null && cellsInBlock > 0) {
       endBlock();
       endSegment(table);
+      if (packed != null) {
+        output.addDictionary(table, packed.dictionary());
+      }
     }
     table = null;
   }

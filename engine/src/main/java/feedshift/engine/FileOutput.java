@@ -32,6 +32,8 @@ final class FileOutput implements BlockRunBuilder.Output {
   private final ByteWriter slice = new ByteWriter();
   private final IntArrayList segmentsOfTable = new IntArrayList();
   private final ByteWriter directory = new ByteWriter();
+  private final ByteWriter dictionaries = new ByteWriter();
+  private final boolean isPacked;
   private final WrittenBlocks kept;
   private final List<CellIndex.Sizes> sizes = new ArrayList<>();
   private @Nullable DiskFile file;
@@ -45,7 +47,18 @@ final class FileOutput implements BlockRunBuilder.Output {
     this.folder = folder;
     name = folder.newFileName();
     kept = new WrittenBlocks(folder.host.heapBytes() / KEPT_HEAP_PART / folder.host.cores());
-    RowFile.writeHeader(slice);
+    isPacked = folder.packs();
+    RowFile.writeHeader(isPacked, slice);
+  }
+
+  @Override
+  public @Nullable Packing packingOf(Table table) {
+    return isPacked ? folder.packingOf(table.id()) : null;
+  }
+
+  @Override
+  public void addDictionary(Table table, byte[] dictionary) {
+    dictionaries.putVarLong(table.id()).putSized(dictionary);
   }
 
   @Override
@@ -93,7 +106,7 @@ final class FileOutput implements BlockRunBuilder.Output {
 
   @Override
   public Run finish() {
-    RowFile.writeDirectory(segmentsOfTable, directory, slice);
+    RowFile.writeDirectory(segmentsOfTable, directory, dictionaries, slice);
     DiskFile complete = openFile();
     complete.write(written, slice.array(), 0, slice.size());
     complete.sync();

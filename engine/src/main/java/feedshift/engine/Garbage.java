@@ -1,5 +1,6 @@
 package feedshift.engine;
 
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,12 +81,19 @@ final class Garbage {
       }
     }
     mergedBytes = 0;
+    // A merged row is not packed yet, and would seem to have grown beside those that are.
+    Packing.ValuePacker packer =
+        table.packing() instanceof Packing.OfValues packing ? packing.newPacker() : _ -> {};
+    ByteReader cell = new ByteReader();
     TableMerge.merge(
         table,
         cursors,
         lastRow,
         true,
-        (_, _, _, _, length) -> mergedBytes += KEY_BYTES + length,
+        (_, _, value, offset, length) -> {
+          packer.pack(cell.wrap(value, offset, length));
+          mergedBytes += KEY_BYTES + cell.remaining();
+        },
         pacer);
     return mergedBytes;
   }

@@ -8,41 +8,58 @@ import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a row file around its blocks. See docs/formats/row-files.md. */
 final class RowFile {
-  static final int VERSION = 2;
+  /**
+   * What a file's ends say, by table id.
+   *
+   * @param directories has null for a table without cells
+   * @param dictionaries those of the tables' {@link Packing}s, which may be empty
+   */
+  record Contents(boolean isPacked, @Nullable Directory[] directories, ByteReader[] dictionaries) {}
+
+  /** The version of a file whose tables are packed. */
+  static final int VERSION = 3;
+
+  private static final int PLAIN_VERSION = 2;
   private static final int MAGIC = 0x57525346;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
   private RowFile() {}
 
-  static void writeHeader(ByteWriter out) {
+  static void writeHeader(boolean isPacked, ByteWriter out) {
     int start = out.size();
-    seal(out.putInt(MAGIC).putInt(VERSION), start);
+    seal(out.putInt(MAGIC).putInt(isPacked ? VERSION : PLAIN_VERSION), start);
   }
 
-  /** Ends the file. It takes the number of segments of each table, and all their entries. */
-  static void writeDirectory(IntArrayList segments, ByteWriter entries, ByteWriter out) {
+  /**
+   * Ends the file. It takes the number of segments of each table, all their entries, and the
+   * dictionaries, each after its table's id and its size.
+   */
+  static void writeDirectory(
+      IntArrayList segments, ByteWriter entries, ByteWriter dictionaries, ByteWriter out) {
     int start = out.size();
     out.putVarLong(segments.size());
     segments.forEach(count -> out.putVarLong(count));
-    seal(out.put(entries.array(), 0, entries.size()), start);
+    out.put(entries.array(), 0, entries.size());
+    seal(out.put(dictionaries.array(), 0, dictionaries.size()), start);
     int trailer = out.size();
     seal(out.putInt(trailer - start), trailer);
   }
 
-  /** Reads the ends of a file, and gives by table id the directories of tables that have cells. */
-  static @Nullable Directory[] readDirectories(String name, DiskFile file) {
+  /** Reads the ends of a file. */
+  static Contents read(String name, DiskFile file) {
     ByteReader header = readSealed(name, file, 0, HEADER_BYTES);
     if (header.getInt() != MAGIC) {
       throw new DamagedData(name + " is not a row file");
     }
     int version = header.getInt();
     NewerFormat.check(name, version, VERSION);
-    if (version < VERSION) {
+    if (version < PLAIN_VERSION) {
       // Every store is derived from the log, and its owner answers this by building it again.
       throw new DamagedData(name + " has the format of an earlier release");
     }
@@ -57,7 +74,12 @@ final class RowFile {
     for (int id = 0; id < segments.length; id++) {
       directories[id] = segments[id] == 0 ? null : new Directory(in, segments[id]);
     }
-    return directories;
+    ByteReader[] dictionaries = new ByteReader[segments.length];
+    Arrays.setAll(dictionaries, _ -> new ByteReader());
+    while (in.hasRemaining()) {
+      dictionaries[in.getIndex(segments.length)] = new ByteReader(in.getSized());
+    }
+    return new Contents(version == VERSION, directories, dictionaries);
   }
 
   /** Whether the range's last four bytes are the checksum of the rest. */

@@ -4,14 +4,21 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.SecretHash;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of wide rows, and how its cells from different runs add up.
  *
  * @param id its place in the store's list of tables
  * @param readByRow true if reads scan a row, false if they name a cell; filters hold that key
+ * @param packing how files may hold its cells in fewer bytes, if they can
  */
-public record Table(int id, String name, boolean readByRow, Merger merger) {
+public record Table(
+    int id, String name, boolean readByRow, Merger merger, @Nullable Packing packing) {
+  public Table(int id, String name, boolean readByRow, Merger merger) {
+    this(id, name, readByRow, merger, null);
+  }
+
   /** A key's hash for the indexes in memory. The stored filters have {@link Filter#hash}. */
   long slotHash(long row, long column) {
     return SecretHash.of(row, readByRow ? 0 : column);

@@ -9,6 +9,7 @@
  *       {@link Lookups} and {@link Screening} do that for many keys at once.
  *   <li>{@link FileTable} finds a file's blocks through its summaries, and {@link FileWindow} reads
  *       them. {@link ColdRead} keeps a thread from waiting for the disk.
+ *   <li>A table's {@link Packing} makes its cells smaller in files. {@link PackedCursor} undoes it.
  *   <li>The {@link NodeCache} holds those summaries, and a {@link CellIndex} or the blocks of each
  *       {@link HotTable}. For a table of short rows the index has only their {@link Outlines}.
  * </ul>

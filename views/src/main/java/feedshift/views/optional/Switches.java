@@ -39,7 +39,7 @@ public final class Switches implements Part {
                 name + "_states",
                 false,
                 new SharedCells(Switches::mergeStates, Switches::skipState)),
-            new Table(firstId + 1, name, true, FeedTables.HOME.merger()),
+            FeedTables.feeds(firstId + 1, name),
             new Table(firstId + 2, name + "_counts", false, (Table.CellMerger) SumCell::merge));
   }
 

@@ -1,0 +1,107 @@
+package feedshift.views.posts;
+
+import static feedshift.views.posts.PostPacking.HAS_BODY;
+import static feedshift.views.posts.PostPacking.HAS_POST;
+import static feedshift.views.posts.PostPacking.HAS_REST;
+import static feedshift.views.posts.PostPacking.HAS_TEXT;
+import static feedshift.views.posts.PostPacking.HAS_URL;
+import static feedshift.views.posts.PostPacking.ID_IS_COLUMN;
+import static feedshift.views.posts.PostPacking.KIND_BITS;
+
+import feedshift.engine.CellList;
+import feedshift.engine.Packing;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.views.bits.BitReader;
+import feedshift.views.bits.KeyCode;
+import feedshift.views.bits.TextDecoder;
+import java.util.function.Supplier;
+
+/** Reads what a {@link PostPacker} wrote. */
+final class PostUnpacker implements Packing.Unpacker {
+  private final byte[] firstUrl;
+  private final Supplier<TextDecoder> decoder;
+  private final BitReader bits = new BitReader();
+  private final KeyCode keys = new KeyCode();
+  private final EventFields event = new EventFields();
+  private final ByteReader texts = new ByteReader();
+  private byte[] decoded = {};
+
+  PostUnpacker(byte[] firstUrl, Supplier<TextDecoder> decoder) {
+    this.firstUrl = firstUrl;
+    this.decoder = decoder;
+  }
+
+  @Override
+  public void unpack(ByteReader block, long firstRow, CellList cells) {
+    readTexts(block);
+    int count = keys.start(firstRow, bits.wrap(block.array(), block.position()));
+    event.time = 0;
+    for (int i = 0; i < count; i++) {
+      if (i > 0) {
+        keys.next(bits);
+      }
+      for (int kind; (kind = bits.getInt(KIND_BITS)) != PostPacking.END; ) {
+        if (kind == PostPacking.EVENT) {
+          readEvent(cells.values());
+        } else {
+          copyBytes((int) bits.getNumber(), cells.values());
+        }
+      }
+      cells.endCell(keys.row(), keys.column());
+    }
+  }
+
+  private void readTexts(ByteReader block) {
+    long head = block.getVarLong();
+    int length = Math.toIntExact(head >>> 1);
+    if ((head & 1) == 0) {
+      texts.wrap(block.array(), block.skip(length), length);
+      return;
+    }
+    if (decoded.length < length) {
+      decoded = new byte[Math.max(length, PostPacking.BLOCK_BYTES)];
+    }
+    decoder.get().decode(block, decoded, length);
+    texts.wrap(decoded, 0, length);
+  }
+
+  private void readEvent(ByteWriter out) {
+    event.flags = bits.getInt(PostPacking.FLAG_BITS);
+    event.type = bits.getInt(PostPacking.TYPE_BITS);
+    event.id = event.has(ID_IS_COLUMN) ? keys.column() : bits.getNumber();
+    event.subject = bits.getNumber();
+    long step = bits.getNumber();
+    event.time += step >>> 1 ^ -(step & 1);
+    event.post = !event.has(HAS_POST) || bits.getFlag() ? keys.column() : bits.getWide(Long.SIZE);
+    event.rating = event.has(HAS_BODY) ? bits.getInt(PostPacking.RATING_BITS) : 0;
+    event.textLength = numberIf(HAS_TEXT);
+    int shared = numberIf(HAS_URL);
+    event.urlLength = shared + numberIf(HAS_URL);
+    event.restLength = numberIf(HAS_REST);
+
+    event.writeHead(keys.row(), out);
+    if (event.has(HAS_BODY)) {
+      out.putByte(event.rating).putByte(event.has(HAS_TEXT) ? 1 : 0);
+      if (event.has(HAS_TEXT)) {
+        out.putSized(texts.array(), texts.skip(event.textLength), event.textLength);
+      }
+      out.putByte(event.has(HAS_URL) ? 1 : 0);
+      if (event.has(HAS_URL)) {
+        out.putVarLong(event.urlLength).put(firstUrl, 0, shared);
+        out.put(texts.array(), texts.skip(event.urlLength - shared), event.urlLength - shared);
+      }
+    }
+    copyBytes(event.restLength, out);
+  }
+
+  private int numberIf(int flag) {
+    return event.has(flag) ? (int) bits.getNumber() : 0;
+  }
+
+  private void copyBytes(int length, ByteWriter out) {
+    for (int i = 0; i < length; i++) {
+      out.putByte(bits.getInt(Byte.SIZE));
+    }
+  }
+}

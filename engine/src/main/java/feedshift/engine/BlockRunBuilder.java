@@ -100,6 +100,11 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     }
   }
 
+  @Override
+  public boolean packsValues() {
+    return valuePacker != null;
+  }
+
   private void store(long row, long column, byte[] value, int offset, int length) {
     Table current = checkOrder(table, row, column, lastRow, lastColumn);
     int filled = packed == null ? block.size() : packed.valueBytes();

@@ -28,10 +28,14 @@ public final class CellList {
     return values;
   }
 
-  public void endCell(long row, long column) {
-    rows[size] = row;
-    columns[size] = column;
+  public void endCell() {
     bounds[++size] = values.size();
+  }
+
+  /** A cell may get its key before or after its value. */
+  public void setKey(int cell, long row, long column) {
+    rows[cell] = row;
+    columns[cell] = column;
   }
 
   public int size() {

@@ -19,7 +19,8 @@ final class PackedBlockWriter {
 
   void add(long row, long column, byte[] value, int offset, int length) {
     cells.values().put(value, offset, length);
-    cells.endCell(row, column);
+    cells.setKey(cells.size(), row, column);
+    cells.endCell();
   }
 
   /** Packs and seals the block, and returns its length. The next cell starts a new block. */

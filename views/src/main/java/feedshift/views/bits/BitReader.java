@@ -3,48 +3,43 @@ package feedshift.views.bits;
 import feedshift.runtime.Bytes;
 
 /**
- * Reads what a {@link BitWriter} wrote. It moves whole words, so the array must go on for eight
- * bytes after the string.
+ * Reads what a {@link BitWriter} wrote. A <em>place</em> counts bits from the array's start. It
+ * moves whole words, so the array must go on for eight bytes after the string.
  */
 public final class BitReader {
   private byte[] bytes = {};
-  private int start;
-  private int position;
+  private long place;
+
+  /** At least 56 bits from a place on. */
+  public static long peek(byte[] bytes, long place) {
+    return Bytes.getLong(bytes, (int) (place >>> 3)) >>> (place & 7);
+  }
+
+  static long get(byte[] bytes, long place, int width) {
+    if (width <= BitWriter.MOST_NARROW_BITS) {
+      return peek(bytes, place) & ~(-1L << width);
+    }
+    long ninthByte = bytes[(int) (place >>> 3) + Long.BYTES];
+    return (peek(bytes, place) | ninthByte << 1 << (~place & 7 | 56)) & (-1L >>> -width);
+  }
 
   public BitReader wrap(byte[] array, int firstByte) {
     bytes = array;
-    start = firstByte;
-    position = 0;
+    place = (long) Byte.SIZE * firstByte;
     return this;
   }
 
-  /** The next {@link BitWriter#MOST_NARROW_BITS} or more. */
-  public long peek() {
-    return Bytes.getLong(bytes, start + (position >>> 3)) >>> (position & 7);
+  public long place() {
+    return place;
   }
 
-  public void skip(int bits) {
-    position += bits;
+  void skip(long bits) {
+    place += bits;
   }
 
-  /** Takes a width of up to {@link BitWriter#MOST_NARROW_BITS}. */
   public long get(int width) {
-    long value = peek() & ~(-1L << width);
-    position += width;
-    return value;
-  }
-
-  /** Takes a width of up to 64. */
-  public long getWide(int width) {
-    if (width <= BitWriter.MOST_NARROW_BITS) {
-      return get(width);
-    }
-    return get(Integer.SIZE) | get(width - Integer.SIZE) << Integer.SIZE;
-  }
-
-  public long getNumber() {
-    int width = getInt(BitWriter.NUMBER_WIDTH_BITS);
-    return width == 0 ? 0 : 1L << (width - 1) | getWide(width - 1);
+    place += width;
+    return get(bytes, place - width, width);
   }
 
   public int getInt(int width) {
@@ -53,5 +48,21 @@ public final class BitReader {
 
   public boolean getFlag() {
     return get(1) != 0;
+  }
+
+  public long getNumber() {
+    int width = getInt(BitWriter.NUMBER_WIDTH_BITS);
+    return width == 0 ? 0 : 1L << (width - 1) | get(width - 1);
+  }
+
+  /** Reads a list of so many numbers to the start of an array. */
+  public void getList(long[] values, int count) {
+    int width = getInt(BitWriter.WIDTH_BITS);
+    byte[] in = bytes;
+    long at = place;
+    for (int i = 0; i < count; i++, at += width) {
+      values[i] = get(in, at, width);
+    }
+    place = at;
   }
 }

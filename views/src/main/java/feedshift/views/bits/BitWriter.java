@@ -3,19 +3,25 @@ package feedshift.views.bits;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 
-/** Writes a string of bits, lowest first. One writer serves many strings in turn. */
+/**
+ * Writes a string of bits, lowest first. One writer serves many strings in turn. A number must fit
+ * its width, which is from 0 to 64.
+ */
 public final class BitWriter {
-  /** The most bits that one move of a word can carry, since it starts within a byte. */
-  public static final int MOST_NARROW_BITS = 56;
-
-  /** Holds any width from 0 to 64. */
+  /** Holds any width. */
   public static final int WIDTH_BITS = 7;
 
   static final int NUMBER_WIDTH_BITS = 6;
 
+  /** The most bits that one move of a word can carry, since it starts within a byte. */
+  static final int MOST_NARROW_BITS = 56;
+
   private byte[] bytes = {};
   private int at;
+
+  /** The bits of the byte that is begun, and their number. */
   private long pending;
+
   private int pendingBits;
 
   /** How many bits a number takes, read without a sign. */
@@ -34,8 +40,15 @@ public final class BitWriter {
     return this;
   }
 
-  /** Takes a number that fits its width, of up to {@link #MOST_NARROW_BITS}. */
   public BitWriter put(long value, int width) {
+    if (width > MOST_NARROW_BITS) {
+      putNarrow(value & 0xff, Byte.SIZE);
+      return putNarrow(value >>> Byte.SIZE, width - Byte.SIZE);
+    }
+    return putNarrow(value, width);
+  }
+
+  private BitWriter putNarrow(long value, int width) {
     long word = pending | value << pendingBits;
     int bits = pendingBits + width;
     Bytes.setLong(bytes, at, word);
@@ -45,31 +58,81 @@ public final class BitWriter {
     return this;
   }
 
-  /** The same for a width of up to 64. */
-  public BitWriter putWide(long value, int width) {
-    if (width <= MOST_NARROW_BITS) {
-      return put(value, width);
-    }
-    return put(value & 0xffffffffL, Integer.SIZE).put(value >>> Integer.SIZE, width - Integer.SIZE);
+  public BitWriter putFlag(boolean flag) {
+    return putNarrow(flag ? 1 : 0, 1);
   }
 
   /** Writes a number that is not negative after its width, and without its highest bit. */
   public BitWriter putNumber(long value) {
-    put(width(value), NUMBER_WIDTH_BITS);
-    return putWide(value ^ Long.highestOneBit(value), width(value >>> 1));
+    putNarrow(width(value), NUMBER_WIDTH_BITS);
+    return put(value ^ Long.highestOneBit(value), width(value >>> 1));
   }
 
-  public BitWriter putFlag(boolean flag) {
-    return put(flag ? 1 : 0, 1);
+  /** Writes the width that the widest of some numbers needs, and then each in that width. */
+  public BitWriter putList(long[] values, int count) {
+    long all = 0;
+    for (int i = 0; i < count; i++) {
+      all |= values[i];
+    }
+    return putNarrow(width(all), WIDTH_BITS).putAll(values, count, width(all));
   }
 
-  /** The bytes that the string takes so far. */
-  public int size() {
-    return at + (pendingBits + 7) / Byte.SIZE;
+  /** The loops of this and the next keep the writer's state in registers. */
+  private BitWriter putAll(long[] values, int count, int width) {
+    byte[] out = bytes;
+    int to = at;
+    long word = pending;
+    int bits = pendingBits;
+    boolean isWide = width > MOST_NARROW_BITS;
+    for (int i = 0; i < count; i++) {
+      long value = values[i];
+      if (isWide) {
+        out[to++] = (byte) (word | value << bits);
+        word = value >>> (Byte.SIZE - bits);
+        bits += width - Byte.SIZE;
+      } else {
+        word |= value << bits;
+        bits += width;
+      }
+      Bytes.setLong(out, to, word);
+      to += bits >>> 3;
+      word >>>= bits & ~7;
+      bits &= 7;
+    }
+    return goOnAt(to, word, bits);
+  }
+
+  /** Joins a number and its width, of up to 56 bits, for {@link #putEach}. */
+  public static long sized(long value, int width) {
+    return value << Byte.SIZE | width;
+  }
+
+  /** Writes {@link #sized} numbers, each in its own width. */
+  public BitWriter putEach(long[] sized, int count) {
+    byte[] out = bytes;
+    int to = at;
+    long word = pending;
+    int bits = pendingBits;
+    for (int i = 0; i < count; i++) {
+      word |= sized[i] >>> Byte.SIZE << bits;
+      bits += (int) sized[i] & 0xff;
+      Bytes.setLong(out, to, word);
+      to += bits >>> 3;
+      word >>>= bits & ~7;
+      bits &= 7;
+    }
+    return goOnAt(to, word, bits);
+  }
+
+  private BitWriter goOnAt(int to, long word, int bits) {
+    at = to;
+    pending = word;
+    pendingBits = bits;
+    return this;
   }
 
   /** Adds the string to the writer, with zeros up to a whole byte. */
   public ByteWriter endIn(ByteWriter out) {
-    return out.put(bytes, 0, size());
+    return out.put(bytes, 0, at + (pendingBits + 7) / Byte.SIZE);
   }
 }

@@ -6,45 +6,42 @@ package feedshift.views.bits;
  * difference from a guess, which the one before it and a slope give.
  */
 public final class IdCode {
-  /** The most that the code's own description takes. */
+  /** The most that the code takes besides eight bytes for each id. */
   public static final int MOST_HEAD_BYTES = 1 + Float.BYTES + Long.BYTES;
 
-  private int width;
+  /** Ids whose first few miss their guesses widely are taken to be random. */
+  private static final int TRIED_FIRST = 4;
+
+  private long[] differences = {};
   private boolean isGuessed;
   private float slope;
+  private int width;
+  private long place;
   private long lastId;
 
-  /** Chooses the code for at least one id, and writes its description. */
-  public void start(long[] times, long[] ids, int count, BitWriter out) {
-    long bits = 0;
-    for (int i = 0; i < count; i++) {
-      bits |= ids[i];
-    }
-    width = BitWriter.width(bits);
+  /** Writes at least one id. */
+  public void write(long[] times, long[] ids, int count, BitWriter out) {
     // The guesses must save what their slope and first id take.
-    int mostWidth = width - 1 - (Float.SIZE + Long.SIZE) / count;
-    isGuessed = mostWidth >= 0 && fit(times, ids, count, mostWidth);
-    out.put(width, BitWriter.WIDTH_BITS).putFlag(isGuessed);
+    int mostWidth = BitWriter.width(ids[0] | ids[count - 1]) - 2 - (Float.SIZE + Long.SIZE) / count;
+    isGuessed = mostWidth >= 0 && fits(times, ids, count, mostWidth);
+    out.putFlag(isGuessed);
     if (isGuessed) {
-      lastId = ids[0];
       out.put(Integer.toUnsignedLong(Float.floatToRawIntBits(slope)), Float.SIZE);
-      out.putWide(lastId, Long.SIZE);
+      out.put(ids[0], Long.SIZE);
     }
+    out.putList(isGuessed ? differences : ids, count);
   }
 
-  /** Reads a code's description. */
-  public void start(BitReader in) {
-    width = in.getInt(BitWriter.WIDTH_BITS);
-    isGuessed = in.getFlag();
-    if (isGuessed) {
-      slope = Float.intBitsToFloat(in.getInt(Float.SIZE));
-      lastId = in.getWide(Long.SIZE);
+  /** Sets the slope and the differences. False if any of those is wider than the limit. */
+  private boolean fits(long[] times, long[] ids, int count, int mostWidth) {
+    if (differences.length < count) {
+      differences = new long[2 * count];
     }
+    int first = Math.min(count, TRIED_FIRST);
+    return fitsFirst(times, ids, first, mostWidth) && fitsFirst(times, ids, count, mostWidth);
   }
 
-  /** Sets the slope, and the width too if the differences are no wider than the limit. */
-  private boolean fit(long[] times, long[] ids, int count, int mostWidth) {
-    // The earliest and the latest give the best slope, and a feed has them at its ends.
+  private boolean fitsFirst(long[] times, long[] ids, int count, int mostWidth) {
     int earliest = count - 1;
     int latest = 0;
     for (int i = 0; i < count; i++) {
@@ -53,15 +50,13 @@ public final class IdCode {
     }
     long span = times[latest] - times[earliest];
     slope = span == 0 ? 0 : (float) ((double) (ids[latest] - ids[earliest]) / span);
-    long bits = 0;
-    for (int i = 1; i < count && bits >>> mostWidth == 0; i++) {
-      bits |= fold(ids[i] - guess(ids[i - 1], times[i] - times[i - 1]));
+    long all = 0;
+    for (int i = 1; i < count; i++) {
+      long difference = ids[i] - guess(ids[i - 1], times[i] - times[i - 1]);
+      differences[i] = difference << 1 ^ difference >> 63;
+      all |= differences[i];
     }
-    if (bits >>> mostWidth != 0) {
-      return false;
-    }
-    width = BitWriter.width(bits);
-    return true;
+    return all >>> mostWidth == 0;
   }
 
   /** Java's arithmetic gives the same result on every machine. */
@@ -69,18 +64,22 @@ public final class IdCode {
     return idBefore + (long) (timeStep * (double) slope);
   }
 
-  private static long fold(long difference) {
-    return difference << 1 ^ difference >> 63;
+  /** Stands before the first of so many ids, and moves the reader past the last. */
+  public void open(BitReader in, int count) {
+    isGuessed = in.getFlag();
+    if (isGuessed) {
+      slope = Float.intBitsToFloat(in.getInt(Float.SIZE));
+      lastId = in.get(Long.SIZE);
+    }
+    width = in.getInt(BitWriter.WIDTH_BITS);
+    place = in.place();
+    in.skip((long) width * count);
   }
 
-  /** Writes the next id. Its step is its time less the one before, and 0 for the first. */
-  public void put(long id, long timeStep, BitWriter out) {
-    out.putWide(isGuessed ? fold(id - guess(lastId, timeStep)) : id, width);
-    lastId = id;
-  }
-
-  public long get(long timeStep, BitReader in) {
-    long code = in.getWide(width);
+  /** Takes the reader's array, and the id's time less the one before, or 0 for the first. */
+  public long next(byte[] bytes, long timeStep) {
+    long code = BitReader.get(bytes, place, width);
+    place += width;
     if (!isGuessed) {
       return code;
     }

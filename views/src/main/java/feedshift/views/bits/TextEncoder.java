@@ -41,11 +41,16 @@ public final class TextEncoder {
     }
   }
 
+  /** How much of a text each part has. The last has what is left over too. */
+  static int partBytes(int length) {
+    return length / (3 * PARTS) * 3;
+  }
+
   /** Codes the start of an array, and returns about how many bytes {@link #writeTo} will write. */
   public int encode(byte[] text, int length) {
     int mostBytes = 3 * length + PARTS + Long.BYTES;
     coded = coded.length < mostBytes ? new byte[2 * mostBytes] : coded;
-    int each = length / PARTS;
+    int each = partBytes(length);
     int end = 0;
     for (int part = 0; part < PARTS; part++) {
       end = encodePart(text, part * each, part == PARTS - 1 ? length : (part + 1) * each, end);
@@ -61,21 +66,23 @@ public final class TextEncoder {
     int bits = 0;
     int code = codeAfter[' '];
     for (int next = from; next < to; ) {
-      // Three words fit in one move. At the part's end, those that are left over are empty.
-      int first = text[next] & 0xff;
-      int second = text[Math.min(next + 1, to - 1)] & 0xff;
-      int third = text[Math.min(next + 2, to - 1)] & 0xff;
-      int one = words[code + first];
-      int two = words[codeAfter[first] + second] & (next + 1 - to) >> 31;
-      int three = words[codeAfter[second] + third] & (next + 2 - to) >> 31;
-      code = codeAfter[third];
-      next += 3;
-      pending |= (long) (one >>> LENGTH_BITS) << bits;
-      bits += one & LENGTH_MASK;
-      pending |= (long) (two >>> LENGTH_BITS) << bits;
-      bits += two & LENGTH_MASK;
-      pending |= (long) (three >>> LENGTH_BITS) << bits;
-      bits += three & LENGTH_MASK;
+      // Three words fit in one move.
+      if (next + 3 <= to) {
+        int first = text[next++] & 0xff;
+        int second = text[next++] & 0xff;
+        int one = words[code + first];
+        int two = words[codeAfter[first] + second];
+        code = codeAfter[second];
+        pending |= (long) (one >>> LENGTH_BITS) << bits;
+        bits += one & LENGTH_MASK;
+        pending |= (long) (two >>> LENGTH_BITS) << bits;
+        bits += two & LENGTH_MASK;
+      }
+      int last = text[next++] & 0xff;
+      int word = words[code + last];
+      code = codeAfter[last];
+      pending |= (long) (word >>> LENGTH_BITS) << bits;
+      bits += word & LENGTH_MASK;
       Bytes.setLong(out, at, pending);
       at += bits >>> 3;
       pending >>>= bits & ~7;

@@ -8,131 +8,99 @@ import feedshift.runtime.Bytes;
 import feedshift.views.bits.BitWriter;
 import feedshift.views.bits.IdCode;
 
-/** Rewrites a plain {@link Chunk} as a {@link PackedChunk}, where that is shorter. */
+/** Writes {@link PackedChunk}s, from drafts or from plain chunks. */
 final class ChunkPacker implements Packing.ValuePacker {
-  /** A shorter chunk could hardly save what a packed one takes to describe itself. */
-  private static final int FEWEST_ENTRIES = 3;
+  /** A shorter chunk would not save what a packed one takes to describe itself. */
+  static final int FEWEST_ENTRIES = 5;
 
   private static final int SLOT_BITS = 12;
 
   /** Two flags, two numbers, the widest step with its prefix, and an id. */
   private static final int MOST_ENTRY_BYTES = 18;
 
-  private final long[] times = new long[Chunk.MOST_ENTRIES];
-  private final long[] ids = new long[Chunk.MOST_ENTRIES];
+  /** Each entry's fields that come before its step, over their width. Then its step, likewise. */
+  private final long[] fields = new long[2 * Chunk.MOST_ENTRIES];
 
-  /** An entry's author's number, over whether it is a removal, over whether its tag is a repeat. */
-  private final int[] authorsAndFlags = new int[Chunk.MOST_ENTRIES];
-
-  /** An entry's place in {@code tags} if it is a repeat, and else 0. */
-  private final int[] repeats = new int[Chunk.MOST_ENTRIES];
-
+  /** The chunk's tags, with hardly any twice. */
   private final int[] tags = new int[Chunk.MOST_ENTRIES];
 
   /** A hash table of places in {@code tags}. Stale slots do no harm, so it is never cleared. */
   private final byte[] slots = new byte[1 << SLOT_BITS];
 
   private final BitWriter bits = new BitWriter();
-  private final IdCode idCode = new IdCode();
+  private final IdCode ids = new IdCode();
+  private final Chunk plain = new Chunk();
+  private final ChunkDraft entries = new ChunkDraft();
   private final ByteWriter packed = new ByteWriter();
-  private int tagCount;
-  private int removalWidth;
 
   @Override
   public void pack(ByteReader cell) {
-    int count = Chunk.count(cell);
-    if (count < FEWEST_ENTRIES) {
+    if (Chunk.count(cell) < FEWEST_ENTRIES
+        || PackedChunk.isPacked(Bytes.getLong(cell.array(), cell.position()))) {
       return;
     }
-    byte[] plain = cell.array();
-    long head = Bytes.getLong(plain, cell.position());
-    if (PackedChunk.isPacked(head)) {
-      return;
+    entries.clear();
+    for (plain.open(cell); plain.next(); ) {
+      entries.add(plain.time, plain.id, plain.author, plain.tag, plain.isRemoval);
     }
-    int authors = (int) head >>> Byte.SIZE & 0xff;
-    int authorsAt = readEntries(plain, cell.position() + Long.BYTES, head, count);
-    // Steps are about as spread as the waits between random events, which this code suits.
-    int stepOrder = Math.max(0, BitWriter.width((times[0] - times[count - 1]) / count) - 1);
-    writeEntries(count, BitWriter.width(authors - 1), stepOrder);
-
-    bits.endIn(packed.clear().putLong(head & ~0xff00));
-    int authorBytes = writeAuthors(plain, authorsAt, authors);
-    for (int i = 0; i < tagCount; i++) {
-      packed.putLowBytes(tags[i], PackedChunk.TAG_BYTES);
-    }
-    packed.putByte(authors).putByte(tagCount).putByte(stepOrder);
-    packed.putByte(removalWidth << PackedChunk.REMOVAL_SHIFT | authorBytes);
-    if (packed.size() < cell.remaining()) {
-      cell.wrap(packed.array(), 0, packed.size());
-    }
+    write(entries, packed.clear());
+    cell.wrap(packed.array(), 0, packed.size());
   }
 
-  /** Returns where the entries end. */
-  private int readEntries(byte[] plain, int start, long head, int count) {
-    long time = head >>> Chunk.TIME_SHIFT;
-    int at = start;
-    int listed = 0;
-    int removals = 0;
+  void write(ChunkDraft chunk, ByteWriter out) {
+    int count = chunk.count;
+    int removalWidth = 0;
     for (int i = 0; i < count; i++) {
-      long word = Bytes.getLong(plain, at);
-      int width = (int) word & Chunk.WIDTH_MASK;
-      long step = (word & ~(-1L << (Byte.SIZE * width))) >>> Chunk.WIDTH_BITS;
-      int authorAndTag = Bytes.getInt(plain, at + width + Long.BYTES);
-      time -= step >>> 1;
-      times[i] = time;
-      ids[i] = Bytes.getLong(plain, at + width);
-      at += width + Chunk.FIXED_ENTRY_BYTES;
+      removalWidth |= chunk.removals[i];
+    }
+    // Steps are about as spread as the waits between random events, which this code suits.
+    long meanStep = (chunk.times[0] - chunk.times[count - 1]) / count;
+    int stepOrder = BitWriter.width(meanStep >>> 1);
+    int tagCount = codeFields(chunk, removalWidth, stepOrder);
+    bits.start(IdCode.MOST_HEAD_BYTES + count * MOST_ENTRY_BYTES);
+    ids.write(chunk.times, chunk.ids, count, bits);
+    bits.putEach(fields, 2 * count).endIn(out.putLong(chunk.head()));
 
-      int tag = authorAndTag & Chunk.TAG_MASK;
+    long all = 1;
+    for (int i = 0; i < chunk.authorCount; i++) {
+      all |= chunk.authors[i];
+    }
+    int authorBytes = Math.ceilDiv(BitWriter.width(all), Byte.SIZE);
+    for (int i = 0; i < chunk.authorCount; i++) {
+      out.putLowBytes(chunk.authors[i], authorBytes);
+    }
+    for (int i = 0; i < tagCount; i++) {
+      out.putLowBytes(tags[i], PackedChunk.TAG_BYTES);
+    }
+    out.putByte(chunk.authorCount).putByte(tagCount).putByte(stepOrder);
+    out.putByte(removalWidth << PackedChunk.REMOVAL_SHIFT | authorBytes);
+  }
+
+  /** Lists the tags too, and returns their number. Masks stand for branches that would mislead. */
+  private int codeFields(ChunkDraft chunk, int removalWidth, int stepOrder) {
+    int fixed = 1 + removalWidth + BitWriter.width(chunk.authorCount - 1);
+    int listed = 0;
+    long lastTime = chunk.times[0];
+    for (int i = 0; i < chunk.count; i++) {
+      int tag = chunk.authorsAndTags[i] & Chunk.TAG_MASK;
       int slot = tag * 0x9e3779b9 >>> (Integer.SIZE - SLOT_BITS);
       int earlier = slots[slot] & 0xff;
       int isRepeat = ((earlier - listed) & ((tags[earlier] ^ tag) - 1)) >> 31;
+      int repeatWidth = PackedChunk.repeatWidth(listed) & isRepeat;
       slots[slot] = (byte) ((earlier & isRepeat) | (listed & ~isRepeat));
       tags[listed] = tag;
       listed += 1 + isRepeat;
-      repeats[i] = earlier & isRepeat;
-      removals |= (int) step & 1;
-      authorsAndFlags[i] =
-          authorAndTag >>> RestaurantTag.BITS << 2 | ((int) step & 1) << 1 | -isRepeat;
-    }
-    tagCount = listed;
-    removalWidth = removals;
-    return at;
-  }
 
-  private void writeEntries(int count, int authorWidth, int stepOrder) {
-    int tagWidth = BitWriter.width(tagCount - 1);
-    int fixed = 1 + removalWidth + authorWidth;
-    idCode.start(times, ids, count, bits.start(IdCode.MOST_HEAD_BYTES + count * MOST_ENTRY_BYTES));
-    long lastTime = times[0];
-    for (int i = 0; i < count; i++) {
-      long step = lastTime - times[i];
-      lastTime = times[i];
+      long step = lastTime - chunk.times[i];
+      lastTime = chunk.times[i];
       int zeros = BitWriter.width(step >>> stepOrder);
       int stepWidth = stepOrder + zeros - (-zeros >>> 31);
-      int flags = authorsAndFlags[i] & 3;
-      long fields = flags | (long) (authorsAndFlags[i] >>> 2) << (1 + removalWidth);
-      fields |= ((long) repeats[i] << 1 | 1) << (fixed + zeros);
-      bits.put(fields, fixed + zeros + 1 + (tagWidth & -(flags & 1)));
-      bits.put(step & ~(-1L << stepWidth), stepWidth);
-      idCode.put(ids[i], -step, bits);
+      long author = chunk.authorsAndTags[i] >>> RestaurantTag.BITS;
+      long head = (author << removalWidth | chunk.removals[i]) << 1 | -isRepeat;
+      head |= ((long) (earlier & isRepeat) << 1 | 1) << (fixed + zeros);
+      fields[2 * i] = BitWriter.sized(head, fixed + zeros + 1 + repeatWidth);
+      fields[2 * i + 1] = BitWriter.sized(step & ~(-1L << stepWidth), stepWidth);
     }
-  }
-
-  /** Returns how many bytes each id takes. */
-  private int writeAuthors(byte[] plain, int at, int authors) {
-    long all = 1;
-    for (int i = 0; i < authors; i++) {
-      all |= Bytes.getLong(plain, at + Long.BYTES * i);
-    }
-    int length = Math.ceilDiv(BitWriter.width(all), Byte.SIZE);
-    if (length == Long.BYTES) {
-      packed.put(plain, at, Long.BYTES * authors);
-    } else {
-      for (int i = 0; i < authors; i++) {
-        packed.putLowBytes(Bytes.getLong(plain, at + Long.BYTES * i), length);
-      }
-    }
-    return length;
+    return listed;
   }
 }

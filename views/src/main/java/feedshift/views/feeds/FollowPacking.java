@@ -22,7 +22,7 @@ final class FollowPacking implements Packing.OfBlocks {
 
   @Override
   public int valueBytes() {
-    return 48 * USUAL_VALUE_BYTES;
+    return CellList.MOST_CELLS * USUAL_VALUE_BYTES;
   }
 
   @Override
@@ -37,7 +37,6 @@ final class FollowPacking implements Packing.OfBlocks {
 
   private static final class Packer implements BlockPacker {
     private final long[] stamps = new long[CellList.MOST_CELLS];
-    private final long[] times = new long[CellList.MOST_CELLS];
     private final long[] ids = new long[CellList.MOST_CELLS];
     private final ByteReader value = new ByteReader();
     private final BitWriter bits = new BitWriter();
@@ -48,54 +47,41 @@ final class FollowPacking implements Packing.OfBlocks {
     public void pack(CellList cells, ByteWriter out) {
       int count = cells.size();
       long least = Long.MAX_VALUE;
-      long most = Long.MIN_VALUE;
       for (int i = 0; i < count; i++) {
         stamps[i] = cells.value(i, value).getVarLong();
-        times[i] = FollowState.time(stamps[i]);
         ids[i] = value.getLong();
         least = Math.min(least, stamps[i]);
-        most = Math.max(most, stamps[i]);
         if (value.hasRemaining()) {
           throw new IllegalArgumentException("a follow's cell has a field that files would lose");
         }
       }
-      int stampWidth = BitWriter.width(most - least);
-      keys.start(cells, bits.start(MOST_HEAD_BYTES + count * MOST_CELL_BYTES));
-      bits.put(BitWriter.width(least), BitWriter.WIDTH_BITS).putWide(least, BitWriter.width(least));
-      bits.put(stampWidth, BitWriter.WIDTH_BITS);
-      idCode.start(times, ids, count, bits);
       for (int i = 0; i < count; i++) {
-        if (i > 0) {
-          keys.put(cells, i, bits);
-        }
-        bits.putWide(stamps[i] - least, stampWidth);
-        idCode.put(ids[i], times[i] - times[Math.max(0, i - 1)], bits);
+        stamps[i] -= least;
       }
+      keys.write(cells, bits.start(MOST_HEAD_BYTES + count * MOST_CELL_BYTES));
+      bits.put(least, Long.SIZE).putList(stamps, count);
+      idCode.write(stamps, ids, count, bits);
       bits.endIn(out);
     }
   }
 
   private static final class Reader implements Unpacker {
+    private final long[] stamps = new long[CellList.MOST_CELLS];
     private final BitReader bits = new BitReader();
     private final KeyCode keys = new KeyCode();
     private final IdCode ids = new IdCode();
 
     @Override
     public void unpack(ByteReader block, long firstRow, CellList cells) {
-      int count = keys.start(firstRow, bits.wrap(block.array(), block.position()));
-      long least = bits.getWide(bits.getInt(BitWriter.WIDTH_BITS));
-      int stampWidth = bits.getInt(BitWriter.WIDTH_BITS);
-      ids.start(bits);
-      long lastTime = 0;
-      for (int i = 0; i < count; i++) {
-        if (i > 0) {
-          keys.next(bits);
-        }
-        long stamp = least + bits.getWide(stampWidth);
-        long time = FollowState.time(stamp);
-        FollowState.write(stamp, ids.get(i == 0 ? 0 : time - lastTime, bits), cells.values());
-        cells.endCell(keys.row(), keys.column());
-        lastTime = time;
+      int count = keys.read(bits.wrap(block.array(), block.position()), firstRow, cells);
+      long least = bits.get(Long.SIZE);
+      bits.getList(stamps, count);
+      ids.open(bits, count);
+      long last = stamps[0];
+      for (int i = 0; i < count; last = stamps[i++]) {
+        long id = ids.next(block.array(), stamps[i] - last);
+        FollowState.write(least + stamps[i], id, cells.values());
+        cells.endCell();
       }
     }
   }

@@ -45,13 +45,10 @@ final class PostPacker implements Packing.BlockPacker {
   public void pack(CellList cells, ByteWriter out) {
     // An event's bits are fewer than twice its own, however short it is.
     int mostBytes = 2 * cells.values().size() + cells.size() * (KeyCode.MOST_KEY_BYTES + Long.BYTES);
-    keys.start(cells, bits.start(KeyCode.MOST_HEAD_BYTES + mostBytes));
+    keys.write(cells, bits.start(KeyCode.MOST_HEAD_BYTES + mostBytes));
     texts.clear();
     lastTime = 0;
     for (int i = 0; i < cells.size(); i++) {
-      if (i > 0) {
-        keys.put(cells, i, bits);
-      }
       for (cells.value(i, cell); event.read(cell, cells.row(i)); ) {
         putEvent(cells.column(i));
       }
@@ -78,7 +75,7 @@ final class PostPacker implements Packing.BlockPacker {
     if (event.has(HAS_POST)) {
       bits.putFlag(event.post == column);
       if (event.post != column) {
-        bits.putWide(event.post, Long.SIZE);
+        bits.put(event.post, Long.SIZE);
       }
     }
     if (event.has(HAS_BODY)) {

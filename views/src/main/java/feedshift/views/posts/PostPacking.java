@@ -53,7 +53,7 @@ final class PostPacking implements Packing.OfBlocks {
     return () -> new PostUnpacker(firstUrl, decoders);
   }
 
-  /** A file's decoder takes 64 KiB, so a node with many files and little memory may forget it. */
+  /** A file's decoder takes 128 KiB, so a node with many files and little memory may forget it. */
   private static final class Decoders implements Supplier<TextDecoder> {
     private final byte[] model;
     private volatile SoftReference<TextDecoder> kept = new SoftReference<>(null);

@@ -35,20 +35,17 @@ final class PostUnpacker implements Packing.Unpacker {
   @Override
   public void unpack(ByteReader block, long firstRow, CellList cells) {
     readTexts(block);
-    int count = keys.start(firstRow, bits.wrap(block.array(), block.position()));
+    int count = keys.read(bits.wrap(block.array(), block.position()), firstRow, cells);
     event.time = 0;
     for (int i = 0; i < count; i++) {
-      if (i > 0) {
-        keys.next(bits);
-      }
       for (int kind; (kind = bits.getInt(KIND_BITS)) != PostPacking.END; ) {
         if (kind == PostPacking.EVENT) {
-          readEvent(cells.values());
+          readEvent(cells.row(i), cells.column(i), cells.values());
         } else {
           copyBytes((int) bits.getNumber(), cells.values());
         }
       }
-      cells.endCell(keys.row(), keys.column());
+      cells.endCell();
     }
   }
 
@@ -66,21 +63,21 @@ final class PostUnpacker implements Packing.Unpacker {
     texts.wrap(decoded, 0, length);
   }
 
-  private void readEvent(ByteWriter out) {
+  private void readEvent(long row, long column, ByteWriter out) {
     event.flags = bits.getInt(PostPacking.FLAG_BITS);
     event.type = bits.getInt(PostPacking.TYPE_BITS);
-    event.id = event.has(ID_IS_COLUMN) ? keys.column() : bits.getNumber();
+    event.id = event.has(ID_IS_COLUMN) ? column : bits.getNumber();
     event.subject = bits.getNumber();
     long step = bits.getNumber();
     event.time += step >>> 1 ^ -(step & 1);
-    event.post = !event.has(HAS_POST) || bits.getFlag() ? keys.column() : bits.getWide(Long.SIZE);
+    event.post = !event.has(HAS_POST) || bits.getFlag() ? column : bits.get(Long.SIZE);
     event.rating = event.has(HAS_BODY) ? bits.getInt(PostPacking.RATING_BITS) : 0;
     event.textLength = numberIf(HAS_TEXT);
     int shared = numberIf(HAS_URL);
     event.urlLength = shared + numberIf(HAS_URL);
     event.restLength = numberIf(HAS_REST);
 
-    event.writeHead(keys.row(), out);
+    event.writeHead(row, out);
     if (event.has(HAS_BODY)) {
       out.putByte(event.rating).putByte(event.has(HAS_TEXT) ? 1 : 0);
       if (event.has(HAS_TEXT)) {

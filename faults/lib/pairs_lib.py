@@ -8,6 +8,7 @@ import time
 
 from fs import until
 from operator_lib import Deployed, SetUp
+from search_lib import files_holding
 from wired_lib import ip
 
 os.environ.setdefault("FEEDSHIFT_JAVA_OPTS", "-XX:TieredStopAtLevel=1")  # many nodes start sooner on few cores
@@ -169,7 +170,7 @@ def await_drained(c, *names, seconds=90):
 
 
 def files_with(top, text):
-    return sorted(os.path.relpath(path, top) for path in subprocess.run(["grep", "-rlF", text, top], capture_output=True, text=True).stdout.split())
+    return [os.path.relpath(path, top) for path in files_holding(top, text)]
 
 
 class Archived(Sides):

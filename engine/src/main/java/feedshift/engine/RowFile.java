@@ -8,7 +8,6 @@ import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a row file around its blocks. See docs/formats/row-files.md. */
@@ -17,9 +16,39 @@ final class RowFile {
    * What a file's ends say, by table id.
    *
    * @param directories has null for a table without cells
-   * @param dictionaries those of the tables' {@link Packing}s, which may be empty
+   * @param dictionaries has null for a table whose blocks are not packed
    */
-  record Contents(boolean isPacked, @Nullable Directory[] directories, ByteReader[] dictionaries) {}
+  record Contents(boolean isPacked, @Nullable Directory[] directories, @Nullable ByteReader[] dictionaries) {}
+
+  /** Copies some of a file's bytes. */
+  @FunctionalInterface
+  interface Reads {
+    void read(long position, byte[] into, int offset, int length);
+  }
+
+  /** A file that is read part by part. */
+  record Source(String name, long size, Reads reads) {
+    Source(String name, DiskFile file) {
+      this(name, file.size(), file::read);
+    }
+
+    /** Gives a verified part without its checksum, in an array that has a block's slack. */
+    ByteReader readSealed(long position, int length) {
+      if (position < 0 || length <= Integer.BYTES || position + length > size) {
+        throw new DamagedData(name + " is cut short");
+      }
+      byte[] bytes = new byte[length + BlockWriter.SLACK];
+      try {
+        reads.read(position, bytes, 0, length);
+      } catch (UncheckedIOException e) {
+        throw new DamagedData(name + " cannot be read at byte " + position + ": " + e.getMessage());
+      }
+      if (!isIntact(bytes, 0, length)) {
+        throw new DamagedData(name + " fails its checksum at byte " + position);
+      }
+      return new ByteReader(bytes, 0, length - Integer.BYTES);
+    }
+  }
 
   /** The version of a file whose tables are packed. */
   static final int VERSION = 3;
@@ -52,8 +81,9 @@ final class RowFile {
   }
 
   /** Reads the ends of a file. */
-  static Contents read(String name, DiskFile file) {
-    ByteReader header = readSealed(name, file, 0, HEADER_BYTES);
+  static Contents read(Source file) {
+    String name = file.name();
+    ByteReader header = file.readSealed(0, HEADER_BYTES);
     if (header.getInt() != MAGIC) {
       throw new DamagedData(name + " is not a row file");
     }
@@ -64,8 +94,8 @@ final class RowFile {
       throw new DamagedData(name + " has the format of an earlier release");
     }
     long trailer = file.size() - TRAILER_BYTES;
-    int length = readSealed(name, file, trailer, TRAILER_BYTES).getInt();
-    ByteReader in = readSealed(name, file, trailer - length, length);
+    int length = file.readSealed(trailer, TRAILER_BYTES).getInt();
+    ByteReader in = file.readSealed(trailer - length, length);
     int[] segments = new int[in.getSize()];
     for (int id = 0; id < segments.length; id++) {
       segments[id] = in.getSize();
@@ -74,8 +104,7 @@ final class RowFile {
     for (int id = 0; id < segments.length; id++) {
       directories[id] = segments[id] == 0 ? null : new Directory(in, segments[id]);
     }
-    ByteReader[] dictionaries = new ByteReader[segments.length];
-    Arrays.setAll(dictionaries, _ -> new ByteReader());
+    @Nullable ByteReader[] dictionaries = new ByteReader[segments.length];
     while (in.hasRemaining()) {
       dictionaries[in.getIndex(segments.length)] = new ByteReader(in.getSized());
     }
@@ -90,21 +119,5 @@ final class RowFile {
 
   static void seal(ByteWriter out, int start) {
     out.putInt(Bytes.checksum(out.array(), start, out.size() - start));
-  }
-
-  private static ByteReader readSealed(String name, DiskFile file, long position, int length) {
-    if (position < 0 || length <= Integer.BYTES || position + length > file.size()) {
-      throw new DamagedData(name + " is cut short");
-    }
-    byte[] bytes = new byte[length];
-    try {
-      file.read(position, bytes, 0, length);
-    } catch (UncheckedIOException e) {
-      throw new DamagedData(name + " cannot be read at byte " + position + ": " + e.getMessage());
-    }
-    if (!isIntact(bytes, 0, length)) {
-      throw new DamagedData(name + " fails its checksum at byte " + position);
-    }
-    return new ByteReader(bytes, 0, length - Integer.BYTES);
   }
 }

@@ -51,7 +51,7 @@ public final class SavedFiles implements AutoCloseable {
     List<Manifest.Entry> entries = new ArrayList<>();
     for (int number = 0; number < files; number++) {
       try (DiskFile file = folder.open(nameOf(number))) {
-        RowFile.read(nameOf(number), file);
+        RowFile.read(new RowFile.Source(nameOf(number), file));
         entries.add(new Manifest.Entry(nameOf(number), file.size()));
       }
     }

@@ -12,7 +12,6 @@ import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -125,7 +124,7 @@ record ErasureRun(SimWorld world, Cluster cluster, App app, Operator operator) {
         .flatMap(node ->
             world.disk(node).files().stream()
                 .filter(file ->
-                    new String(world.disk(node).content(file), StandardCharsets.ISO_8859_1)
+                    FileTexts.of(file, world.disk(node).content(file))
                         .contains(text))
                 .map(file -> cluster.name(node) + "/" + file))
         .toList();

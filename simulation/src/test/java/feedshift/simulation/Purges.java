@@ -1,7 +1,5 @@
 package feedshift.simulation;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import feedshift.core.config.Dc;
 import feedshift.simhost.SimDisk;
 import java.time.Duration;
@@ -123,7 +121,7 @@ final class Purges {
     Map<Integer, Set<String>> found = new TreeMap<>();
     BiConsumer<String, byte[]> search =
         (name, bytes) ->
-            MARK.matcher(new String(bytes, ISO_8859_1))
+            MARK.matcher(FileTexts.of(name, bytes))
                 .results()
                 .forEach(mark ->
                     found

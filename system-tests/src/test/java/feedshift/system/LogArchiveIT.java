@@ -135,6 +135,7 @@ class LogArchiveIT {
     Supplier<String> holders =
         () ->
             Shell.run("grep", "-rls", SECRET, cluster.dir(), temp.resolve("mount"), export).out()
+                + packedSecrets(cluster)
                 + s3.keys().stream()
                     .filter(key -> key.contains(FIRST_SEGMENT) && s3.holds(key, SECRET))
                     .collect(Collectors.joining("\n"));
@@ -152,6 +153,13 @@ class LogArchiveIT {
     cluster.command("export", "--output", export).succeeded();
     assertThat(holders.get()).isEmpty();
     assertThat(cluster.command("import", export).succeeded().out()).startsWith("0 saved");
+  }
+
+  /** Row files pack their texts, so {@code grep} alone could miss them there. */
+  private static String packedSecrets(Cluster cluster) {
+    String search =
+        "find \"$1\" -name '*.rows' -exec \"$0\" unpack {} + | grep -aoF --label=.rows -H \"$2\"";
+    return Shell.run("bash", "-c", search, Shell.LAUNCHER, cluster.dir(), SECRET).out();
   }
 
   /** Edits of posts that never come fill the log, and cost the stores little. */

@@ -51,10 +51,21 @@ final class TableMerge {
         value = sum.add(value, queue[equal++].value());
       }
       out.add(first.row, first.column, value.array(), value.position(), value.remaining());
-      for (int i = equal - 1; i >= 0; i--) {
+      for (int i = equal - 1; i > 0; i--) {
         queue[i].next();
         settle(i);
       }
+      first.next();
+      passOnRows(first, queued == 1 ? Long.MAX_VALUE : queue[1].row, out);
+      settle(0);
+    }
+  }
+
+  /** Most cells are the oldest run's, and go on without a look at the other cursors. */
+  private static void passOnRows(Part part, long endRow, CellSink out) {
+    for (; !part.ended && part.row < endRow; part.next()) {
+      ByteReader value = part.value();
+      out.add(part.row, part.column, value.array(), value.position(), value.remaining());
     }
   }
 

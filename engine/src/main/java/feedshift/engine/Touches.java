@@ -9,7 +9,7 @@ public final class Touches {
   /** Enough to keep the memory busy, and few enough to stay in the first-level cache. */
   public static final int BATCH = 64;
 
-  static final int LINE_BYTES = 64;
+  public static final int LINE_BYTES = 64;
 
   /** The processor reads on by itself in a longer value. */
   static final int MOST_BYTES = 768;

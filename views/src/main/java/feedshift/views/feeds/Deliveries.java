@@ -38,6 +38,7 @@ final class Deliveries implements AutoCloseable {
   private final RecordSorter markers;
 
   private final Header header = new Header();
+  private final byte[] slots = new byte[16 * PostTable.SLOT_BYTES];
 
   /** The next deliveries, whose posts have been touched. */
   private final long[] batch = new long[2 * Touches.BATCH];
@@ -119,13 +120,8 @@ final class Deliveries implements AutoCloseable {
             && table.read(head + count, header).kind == Header.Kind.BOUNDARY;
     long most = limit.most(author, count, isEarlier, hasOlder);
     long boundary = count > most ? table.read(head + 1 + most, header).time : 0;
-    for (long slot = head + 1, last = head + Math.min(count, most); slot <= last; slot++) {
-      if (table.read(slot, header).kind == Header.Kind.BOUNDARY) {
-        boundary = header.time;
-      } else if (header.time > boundary) {
-        draft.add(header.time, header.id, author, header.tag, header.kind == Header.Kind.HIDDEN);
-      }
-    }
+    long end = head + 1 + Math.min(count, most);
+    boundary = table.deliver(head + 1, end, author, boundary, slots, draft);
     if (boundary > 0) {
       draft.mark(author, boundary, false);
     }

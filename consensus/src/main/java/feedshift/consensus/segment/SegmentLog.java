@@ -5,7 +5,9 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.ForeignData;
 import feedshift.runtime.archive.Archived;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +35,9 @@ public final class SegmentLog {
   /** The first record that a read could not trust. */
   public record Damage(Segment segment, long index, long offset) {}
 
+  /** Where an append began, so that undoing it reads no earlier record, which may be damaged. */
+  private record AppendStart(Position after, Segment segment, long offset) {}
+
   /** A file that shows that no entry has been synced here, so that none can be missing. */
   static final String UNWRITTEN = "unwritten";
 
@@ -43,12 +49,14 @@ public final class SegmentLog {
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final TreeMap<Long, Segment> discarded = new TreeMap<>();
   private final Queue<Segment> opened = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<AppendStart> unsynced = new ArrayDeque<>();
   private final boolean dropsOld;
   private final EditNote editNote;
   private final @Nullable OldSegments old;
   private final List<Long> damagedAtOpening;
   private Position last = Position.START;
   private long synced;
+  private @Nullable PendingSync pendingSync;
   private boolean syncFailed;
   private boolean settled;
   private boolean isAsFound = true;
@@ -265,6 +273,10 @@ public final class SegmentLog {
     for (long size = newest().size(); count < entries.size() && size < segmentBytes; count++) {
       size += entries.get(count).size();
     }
+    while (!unsynced.isEmpty() && unsynced.getFirst().after().index() < synced) {
+      unsynced.remove();
+    }
+    unsynced.add(new AppendStart(last, newest(), newest().size()));
     // A failed write closes the file, and no later sync can vouch for the writes before it.
     boolean hadFailed = syncFailed;
     syncFailed = true;
@@ -291,13 +303,69 @@ public final class SegmentLog {
     return synced == last.index();
   }
 
+  /** The last entry that is known to be durable. */
+  public long synced() {
+    return synced;
+  }
+
   public void sync() {
+    awaitSync();
     if (!isSynced()) {
       syncFailed = true;
       newest().sync();
       syncFailed = false;
       synced = last.index();
     }
+    removeUnwrittenMark();
+  }
+
+  /**
+   * Gives a sync of the entries so far for another thread to run. Appends may go on meanwhile, and
+   * any other change waits for it. Its entries count as durable from {@link #awaitSync} on.
+   */
+  public PendingSync beginSync(LongSupplier clock) {
+    awaitSync();
+    PendingSync begun = new PendingSync(newest().new Sync(), last.index(), clock);
+    pendingSync = begun;
+    return begun;
+  }
+
+  /** Waits for a pending sync. After any failed write or sync, it throws until {@link #settle}. */
+  public void awaitSync() {
+    finishPendingSync();
+    if (syncFailed) {
+      throw new UncheckedIOException(new IOException("an earlier write to the log has failed"));
+    }
+    if (synced > 0) {
+      removeUnwrittenMark();
+    }
+  }
+
+  private void finishPendingSync() {
+    PendingSync pending = pendingSync;
+    if (pending == null) {
+      return;
+    }
+    pendingSync = null;
+    boolean hadFailed = syncFailed;
+    syncFailed = true;
+    long durable = pending.finish();
+    syncFailed = hadFailed;
+    synced = durable;
+  }
+
+  /**
+   * For a change that {@link #settle} follows, which drops what a failed sync has left in doubt.
+   */
+  private void finishPendingSyncQuietly() {
+    try {
+      finishPendingSync();
+    } catch (UncheckedIOException e) {
+      LOG.warn("A log drops its last entries, since their sync failed: {}", e.getMessage());
+    }
+  }
+
+  private void removeUnwrittenMark() {
     if (isMarkedUnwritten && last.index() > 0) {
       folder.delete(UNWRITTEN);
       folder.sync();
@@ -323,8 +391,14 @@ public final class SegmentLog {
   }
 
   private void endBefore(long index) {
+    finishPendingSyncQuietly();
     Position kept = Position.START;
-    if (index > 1) {
+    AppendStart start =
+        unsynced.stream().filter(it -> it.after().index() == index - 1).findFirst().orElse(null);
+    if (start != null) {
+      kept = start.after();
+      start.segment().endAt(start.offset());
+    } else if (index > 1) {
       Segment segment = Objects.requireNonNull(localSegmentOf(index - 1));
       RecordCursor cursor = seek(segment, index - 1);
       kept = new Position(cursor.term(), index - 1);
@@ -332,6 +406,7 @@ public final class SegmentLog {
       segment.endAt(cursor.offset());
     }
     discardFrom(index);
+    unsynced.removeIf(it -> it.after().index() >= index - 1);
     last = kept;
     synced = Math.min(synced, kept.index());
     committed = Math.min(committed, kept.index());
@@ -359,6 +434,7 @@ public final class SegmentLog {
   /** Brings the files in line with this log: no torn tail, no half-written entry, all durable. */
   public void settle() {
     isAsFound = false;
+    finishPendingSyncQuietly();
     if (syncFailed) {
       // The system may have dropped the writes, and would not report that again.
       endBefore(synced + 1);
@@ -467,6 +543,10 @@ public final class SegmentLog {
         next > committed()
             && next <= Math.min(last.index(), lastIndexOf(segment))
             && !new RecordCursor(segment, end).holds(next);
+    // The overwrite's own sync would use up the report of any write that has failed before it.
+    if (segment.equals(newest()) && !syncFailed) {
+      sync();
+    }
     editNote.forget();
     segment.overwrite(damage.offset(), entries, reachesTail);
     // Many files may be lost, and their entries must not all go into one.

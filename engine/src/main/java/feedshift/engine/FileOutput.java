@@ -34,6 +34,7 @@ final class FileOutput implements BlockRunBuilder.Output {
   private final ByteWriter directory = new ByteWriter();
   private final ByteWriter dictionaries = new ByteWriter();
   private final boolean isPacked;
+  private final boolean isFirst;
   private final WrittenBlocks kept;
   private final List<CellIndex.Sizes> sizes = new ArrayList<>();
   private @Nullable DiskFile file;
@@ -41,8 +42,13 @@ final class FileOutput implements BlockRunBuilder.Output {
   private long written;
   private long writtenBack;
 
-  /** The pacer is for filling the node's cache, which comes before anyone reads the file. */
-  FileOutput(StoreFolder folder, Pacer pacer) {
+  /**
+   * The pacer is for filling the node's cache, which comes before anyone reads the file.
+   *
+   * @param isFirst whether the store is still empty, and so has no readers
+   */
+  FileOutput(StoreFolder folder, boolean isFirst, Pacer pacer) {
+    this.isFirst = isFirst;
     this.pacer = pacer;
     this.folder = folder;
     name = folder.newFileName();
@@ -119,13 +125,24 @@ final class FileOutput implements BlockRunBuilder.Output {
       }
     }
     try {
-      run.fillCacheFrom(kept, pacer);
+      run.fillCacheFrom(kept, cachedAtOnce(), pacer);
       folder.holdUntilClaimed(run);
     } catch (RuntimeException e) {
       run.freeCache();
       throw e;
     }
     return run;
+  }
+
+  /**
+   * A large first file would have to be read again, which takes a third of a content shard's build.
+   * The next steps read only whole rows, so the other tables are left to the store's upkeep, which
+   * caches them beside those steps.
+   */
+  private List<HotTable> cachedAtOnce() {
+    return isFirst && !kept.isWhole() && written > CACHED_BYTES
+        ? folder.hot.stream().filter(hot -> hot.table().readByRow()).toList()
+        : folder.hot;
   }
 
   private DiskFile openFile() {

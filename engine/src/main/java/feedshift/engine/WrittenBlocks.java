@@ -22,6 +22,7 @@ final class WrittenBlocks {
   private final long mostPieces;
   private long end = -1;
   private int room;
+  private boolean isWhole = true;
 
   WrittenBlocks(long mostBytes) {
     mostPieces = mostBytes / PIECE_BYTES;
@@ -32,6 +33,7 @@ final class WrittenBlocks {
     for (int done = 0; done < length; ) {
       if (position + done != end || room == 0) {
         if (pieces.size() >= mostPieces) {
+          isWhole = false;
           return;
         }
         pieces.put(position + done, new Piece());
@@ -45,6 +47,11 @@ final class WrittenBlocks {
       done += count;
       end = position + done;
     }
+  }
+
+  /** Whether it has kept all that it was given. */
+  boolean isWhole() {
+    return isWhole;
   }
 
   /** Fills the start of the array. False if any of those bytes were not kept. */

@@ -72,6 +72,9 @@ class WrittenBlocksTest {
   @Test
   void whatASmallHeapCannotKeepComesFromTheDisk() {
     RowStore store = writeStore(96);
+    assertThat(store.isCached()).isFalse();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(store.isCached()).isTrue();
     assertThat(scannedBytes).isGreaterThan(TABLE_BYTES);
     checkFromCache(store);
   }

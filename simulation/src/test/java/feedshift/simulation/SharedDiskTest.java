@@ -10,6 +10,8 @@ import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.Random;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +29,14 @@ class SharedDiskTest {
 
   @BeforeEach
   void savePosts() {
-    app.save(EAST, App.each(0, POSTS, id -> app.review(AUTHOR, id, "x".repeat(8000))));
+    app.save(EAST, App.each(0, POSTS, id -> app.review(AUTHOR, id, noise(id))));
+  }
+
+  /** A text that a row file cannot pack into much less. */
+  private static String noise(long seed) {
+    byte[] bytes = new byte[6000];
+    new Random(seed).nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   @Test

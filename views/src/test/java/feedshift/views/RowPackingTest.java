@@ -219,7 +219,6 @@ class RowPackingTest {
     writer.finish();
   }
 
-  /** Each chunk is read from an array of just its length. */
   private List<Entry> storedEntries() {
     List<Entry> found = new ArrayList<>();
     Chunk chunk = new Chunk();
@@ -227,7 +226,7 @@ class RowPackingTest {
       snapshot.scan(
           FeedTables.HOME,
           (row, _, value, at, length) -> {
-            chunk.open(new ByteReader(Arrays.copyOfRange(value, at, at + length)));
+            chunk.open(new ByteReader(value, at, length));
             while (chunk.next()) {
               FeedKey key = new FeedKey(chunk.time, chunk.id, chunk.author);
               found.add(new Entry(row, key, chunk.tag, chunk.isRemoval));

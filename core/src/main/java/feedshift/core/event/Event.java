@@ -27,6 +27,9 @@ public record Event(
   public static final int MAX_TEXT_BYTES = 32 * 1024;
   public static final int MAX_URL_BYTES = 4 * 1024;
 
+  /** In an event's bytes, the time follows the actor, the id, the type and the subject. */
+  static final int TIME_AT = 3 * Long.BYTES + 1;
+
   /** The most contents of one identity. The post directory's work grows with their square. */
   public static final int MOST_CONTENTS = 16;
 

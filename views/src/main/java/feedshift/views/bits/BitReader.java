@@ -11,11 +11,11 @@ public final class BitReader {
   private long place;
 
   /** At least 56 bits from a place on. */
-  public static long peek(byte[] bytes, long place) {
+  static long peek(byte[] bytes, long place) {
     return Bytes.getLong(bytes, (int) (place >>> 3)) >>> (place & 7);
   }
 
-  static long get(byte[] bytes, long place, int width) {
+  public static long get(byte[] bytes, long place, int width) {
     if (width <= BitWriter.MOST_NARROW_BITS) {
       return peek(bytes, place) & ~(-1L << width);
     }
@@ -29,12 +29,10 @@ public final class BitReader {
     return this;
   }
 
-  public long place() {
-    return place;
-  }
-
-  void skip(long bits) {
+  /** Passes over bits, and returns the place of the first. */
+  public long skip(long bits) {
     place += bits;
+    return place - bits;
   }
 
   public long get(int width) {

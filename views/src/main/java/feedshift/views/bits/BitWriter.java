@@ -77,7 +77,7 @@ public final class BitWriter {
     return putNarrow(width(all), WIDTH_BITS).putAll(values, count, width(all));
   }
 
-  /** The loops of this and the next keep the writer's state in registers. */
+  /** The loop keeps the writer's state in registers. */
   private BitWriter putAll(long[] values, int count, int width) {
     byte[] out = bytes;
     int to = at;
@@ -99,32 +99,6 @@ public final class BitWriter {
       word >>>= bits & ~7;
       bits &= 7;
     }
-    return goOnAt(to, word, bits);
-  }
-
-  /** Joins a number and its width, of up to 56 bits, for {@link #putEach}. */
-  public static long sized(long value, int width) {
-    return value << Byte.SIZE | width;
-  }
-
-  /** Writes {@link #sized} numbers, each in its own width. */
-  public BitWriter putEach(long[] sized, int count) {
-    byte[] out = bytes;
-    int to = at;
-    long word = pending;
-    int bits = pendingBits;
-    for (int i = 0; i < count; i++) {
-      word |= sized[i] >>> Byte.SIZE << bits;
-      bits += (int) sized[i] & 0xff;
-      Bytes.setLong(out, to, word);
-      to += bits >>> 3;
-      word >>>= bits & ~7;
-      bits &= 7;
-    }
-    return goOnAt(to, word, bits);
-  }
-
-  private BitWriter goOnAt(int to, long word, int bits) {
     at = to;
     pending = word;
     pendingBits = bits;

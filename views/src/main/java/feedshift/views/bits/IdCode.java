@@ -72,8 +72,7 @@ public final class IdCode {
       lastId = in.get(Long.SIZE);
     }
     width = in.getInt(BitWriter.WIDTH_BITS);
-    place = in.place();
-    in.skip((long) width * count);
+    place = in.skip((long) width * count);
   }
 
   /** Takes the reader's array, and the id's time less the one before, or 0 for the first. */

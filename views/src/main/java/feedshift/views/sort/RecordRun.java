@@ -1,10 +1,13 @@
 package feedshift.views.sort;
 
+import feedshift.engine.Touches;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /** A place in one sorted run of records, which is an array or some blocks of a scratch file. */
 final class RecordRun {
+  private static final int TOUCHED_AHEAD = 2 * Touches.LINE_BYTES / Long.BYTES;
+
   final long[] fields;
 
   /** Where the current record starts. */
@@ -13,6 +16,9 @@ final class RecordRun {
   private final ScratchFile.@Nullable Reader blocks;
   private final byte[] buffer;
   private int end;
+
+  @SuppressWarnings("UnusedVariable") // written only to be a use
+  private long touched;
 
   RecordRun(long[] fields, int end) {
     this.fields = fields;
@@ -31,6 +37,8 @@ final class RecordRun {
   /** Moves on by so many fields. False at the run's end. */
   boolean advance(int by) {
     at += by;
+    // The processor follows only a few streams by itself, and a merge may have hundreds.
+    touched += fields[Math.min(at + TOUCHED_AHEAD, fields.length - 1)];
     return at < end || load();
   }
 

@@ -55,7 +55,8 @@ final class MergeJob {
     try (RunBuilder out =
         kind == Kind.MEMORY
             ? MemoryRun.builder()
-            : new BlockRunBuilder(new FileOutput(folder, /* isFirst= */ false, pacer), Pacer.NONE)) {
+            : new BlockRunBuilder(
+                new FileOutput(folder, /* isFirst= */ false, pacer), Pacer.NONE)) {
       Runs.merge(tables, inputs, isWhole, out, pacer);
       return out.finish();
     }

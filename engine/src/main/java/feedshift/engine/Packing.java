@@ -15,7 +15,9 @@ public sealed interface Packing {
     ValuePacker newPacker();
   }
 
-  /** Rewrites whole blocks. A cursor unpacks each, so readers get the very bytes that were added. */
+  /**
+   * Rewrites whole blocks. A cursor unpacks each, so readers get the very bytes that were added.
+   */
   non-sealed interface OfBlocks extends Packing {
     /** A block ends before its values would take more than this, unpacked. */
     int valueBytes();

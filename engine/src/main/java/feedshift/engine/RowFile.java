@@ -18,7 +18,8 @@ final class RowFile {
    * @param directories has null for a table without cells
    * @param dictionaries has null for a table whose blocks are not packed
    */
-  record Contents(boolean isPacked, @Nullable Directory[] directories, @Nullable ByteReader[] dictionaries) {}
+  record Contents(
+      boolean isPacked, @Nullable Directory[] directories, @Nullable ByteReader[] dictionaries) {}
 
   /** Copies some of a file's bytes. */
   @FunctionalInterface

@@ -47,7 +47,8 @@ public final class RowFileCells {
         unpacker.unpack(file.readSealed(block.position, block.length), block.firstRow, cells);
         for (int i = 0; i < cells.size(); i++) {
           cells.value(i, value);
-          out.add(cells.row(i), cells.column(i), value.array(), value.position(), value.remaining());
+          out.add(
+              cells.row(i), cells.column(i), value.array(), value.position(), value.remaining());
         }
       }
     }

@@ -123,9 +123,7 @@ record ErasureRun(SimWorld world, Cluster cluster, App app, Operator operator) {
         .boxed()
         .flatMap(node ->
             world.disk(node).files().stream()
-                .filter(file ->
-                    FileTexts.of(file, world.disk(node).content(file))
-                        .contains(text))
+                .filter(file -> FileTexts.of(file, world.disk(node).content(file)).contains(text))
                 .map(file -> cluster.name(node) + "/" + file))
         .toList();
   }

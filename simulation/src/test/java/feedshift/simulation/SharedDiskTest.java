@@ -11,8 +11,8 @@ import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Random;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

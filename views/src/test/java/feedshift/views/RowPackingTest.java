@@ -146,7 +146,8 @@ class RowPackingTest {
       cells.forEach((key, value) -> {
         assertThat(scanned.get(key)).isEqualTo(value);
         ByteReader found = snapshot.get(table, key.row, key.column);
-        assertThat(new ByteWriter().put(found.array(), found.position(), found.remaining()).toArray())
+        assertThat(
+                new ByteWriter().put(found.array(), found.position(), found.remaining()).toArray())
             .isEqualTo(value);
         Key missing = new Key(key.row, key.column ^ 1);
         assertThat(snapshot.get(table, missing.row, missing.column) != null)
@@ -196,7 +197,11 @@ class RowPackingTest {
       }
       for (FeedKey key : keys) {
         entries.add(
-            new Entry(row, key, (1 << 24) - 1 - random.nextInt(tags), hasRemovals && random.nextBoolean()));
+            new Entry(
+                row,
+                key,
+                (1 << 24) - 1 - random.nextInt(tags),
+                hasRemovals && random.nextBoolean()));
       }
     }
 
@@ -246,7 +251,9 @@ class RowPackingTest {
       ByteWriter state = anyEvent(key);
       if (random.nextInt(4) == 0) {
         PostState.merge(
-            new ByteReader(state.toArray()), new ByteReader(anyEvent(key).toArray()), state.clear());
+            new ByteReader(state.toArray()),
+            new ByteReader(anyEvent(key).toArray()),
+            state.clear());
       }
       byte[] value = state.toArray();
       switch (random.nextInt(12)) {
@@ -296,7 +303,10 @@ class RowPackingTest {
   }
 
   private String prose(int words) {
-    return random.ints(words, 0, WORDS.length).mapToObj(i -> WORDS[i]).collect(Collectors.joining(" "));
+    return random
+        .ints(words, 0, WORDS.length)
+        .mapToObj(i -> WORDS[i])
+        .collect(Collectors.joining(" "));
   }
 
   private NavigableMap<Key, byte[]> reviews(int count, String lastText) {

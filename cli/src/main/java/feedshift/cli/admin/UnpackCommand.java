@@ -56,9 +56,7 @@ public final class UnpackCommand implements Callable<Integer> {
     try (Arena arena = Arena.ofConfined();
         FileChannel channel = FileChannel.open(file)) {
       PackedPosts.print(
-          "it",
-          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena),
-          out);
+          "it", channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), out);
     }
   }
 }

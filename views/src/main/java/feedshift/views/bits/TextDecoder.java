@@ -13,8 +13,8 @@ public final class TextDecoder {
   private static final int WORDS_AT_ONCE = 3;
 
   /**
-   * By code and the next bits, a <em>symbol</em>: where the next code starts in this array, over the
-   * byte, over its word's length. An escape has only its length, and is negative.
+   * By code and the next bits, a <em>symbol</em>: where the next code starts in this array, over
+   * the byte, over its word's length. An escape has only its length, and is negative.
    */
   private final int[] symbols;
 
@@ -82,6 +82,8 @@ public final class TextDecoder {
 
   private int symbol(int code, long bits) {
     int symbol = symbols[code | ((int) bits & WORD_MASK)];
-    return symbol >= 0 ? symbol : escaped[(int) (bits >>> symbol) & 0xff] + (byte) symbol + Byte.SIZE;
+    return symbol >= 0
+        ? symbol
+        : escaped[(int) (bits >>> symbol) & 0xff] + (byte) symbol + Byte.SIZE;
   }
 }

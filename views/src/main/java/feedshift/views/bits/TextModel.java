@@ -73,7 +73,9 @@ public final class TextModel {
       counts[ESCAPE] += counts[symbol] < least || counts[symbol] == 1 ? counts[symbol] : 0;
     }
     int[] symbols =
-        IntStream.rangeClosed(0, ESCAPE).filter(it -> it == ESCAPE || counts[it] >= least).toArray();
+        IntStream.rangeClosed(0, ESCAPE)
+            .filter(it -> it == ESCAPE || counts[it] >= least)
+            .toArray();
     byte[] lengths = new byte[BYTES + 1];
     Arrays.stream(symbols).forEach(symbol -> lengths[symbol] = LONGEST_WORD);
     for (int room = (1 << LONGEST_WORD) - symbols.length; ; ) {
@@ -118,7 +120,9 @@ public final class TextModel {
     for (int number = 0; number < codes(); number++) {
       int code = number;
       byte[] own = lengths[code];
-      IntStream.range(0, BYTES).filter(it -> code > 0 && codeAfter[it] == code).forEach(out::putByte);
+      IntStream.range(0, BYTES)
+          .filter(it -> code > 0 && codeAfter[it] == code)
+          .forEach(out::putByte);
       int[] symbols = IntStream.range(0, BYTES).filter(it -> own[it] > 0).toArray();
       out.putByte(own[ESCAPE]).putVarLong(symbols.length);
       Arrays.stream(symbols).forEach(symbol -> out.putByte(symbol).putByte(own[symbol]));

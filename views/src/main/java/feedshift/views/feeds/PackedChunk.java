@@ -7,8 +7,8 @@ import feedshift.views.bits.BitWriter;
 import feedshift.views.bits.IdCode;
 
 /**
- * Reads the entries of a chunk that {@link ChunkPacker} has written, one at a time, so a page
- * pays only for those that it shows. Its array must go on for eight bytes after it, as a block's does.
+ * Reads the entries of a chunk that {@link ChunkPacker} has written, one at a time, so a page pays
+ * only for those that it shows. Its array must go on for eight bytes after it, as a block's does.
  * See docs/formats/packing.md.
  */
 final class PackedChunk {

@@ -14,9 +14,9 @@ import feedshift.views.bits.BitWriter;
 
 /**
  * A sized event in a post's cell, taken apart so that it can be put together to the very same
- * bytes. Unlike an {@link feedshift.core.event.EventView} it takes any bytes, and refuses those that
- * it could not give back. What follows the fields that it knows, as in an erased or a trimmed post,
- * is the event's <em>rest</em>.
+ * bytes. Unlike an {@link feedshift.core.event.EventView} it takes any bytes, and refuses those
+ * that it could not give back. What follows the fields that it knows, as in an erased or a trimmed
+ * post, is the event's <em>rest</em>.
  */
 final class EventFields {
   private static final EventType[] TYPES = EventType.values();

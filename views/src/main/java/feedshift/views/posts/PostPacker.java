@@ -44,7 +44,8 @@ final class PostPacker implements Packing.BlockPacker {
   @Override
   public void pack(CellList cells, ByteWriter out) {
     // An event's bits are fewer than twice its own, however short it is.
-    int mostBytes = 2 * cells.values().size() + cells.size() * (KeyCode.MOST_KEY_BYTES + Long.BYTES);
+    int mostBytes =
+        2 * cells.values().size() + cells.size() * (KeyCode.MOST_KEY_BYTES + Long.BYTES);
     keys.write(cells, bits.start(KeyCode.MOST_HEAD_BYTES + mostBytes));
     texts.clear();
     lastTime = 0;

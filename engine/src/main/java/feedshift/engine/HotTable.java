@@ -21,11 +21,9 @@ public record HotTable(
     @Nullable ToIntFunction<ByteReader> gistOf) {
   public static final int LAST_RANK = 4;
 
-  private static final ToLongFunction<ByteReader> TIMELESS = _ -> 0;
-
   /** For a table whose cells are read at any age. */
   public HotTable(Table table, int rank) {
-    this(table, rank, TIMELESS);
+    this(table, rank, _ -> 0);
   }
 
   public HotTable(Table table, int rank, ToLongFunction<ByteReader> timeOf) {
@@ -33,12 +31,7 @@ public record HotTable(
   }
 
   public static HotTable outlined(Table table, int rank, ToIntFunction<ByteReader> gistOf) {
-    return new HotTable(table, rank, TIMELESS, gistOf);
-  }
-
-  /** The same as {@link #timeOf}, without a call for a table that has no times. */
-  long time(ByteReader value) {
-    return timeOf == TIMELESS ? 0 : timeOf.applyAsLong(value);
+    return new HotTable(table, rank, _ -> 0, gistOf);
   }
 
   /** Whether the cache has it as a {@link CellIndex}. */

@@ -60,7 +60,7 @@ final class ChunkPacker implements Packing.ValuePacker {
       int size = Math.min(GROUP, count - first);
       for (int i = 0; i < size; i++) {
         long step = lastTime - chunk.times[first + i];
-        long author = chunk.authorsAndTags[first + i] >>> RestaurantTag.BITS;
+        int author = chunk.authorsAndTags[first + i] >>> RestaurantTag.BITS;
         fields[i] = (step << authorWidth | author) << removalWidth | chunk.removals[first + i];
         lastTime -= step;
       }

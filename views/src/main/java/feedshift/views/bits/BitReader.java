@@ -20,7 +20,7 @@ public final class BitReader {
       return peek(bytes, place) & ~(-1L << width);
     }
     long ninthByte = bytes[(int) (place >>> 3) + Long.BYTES];
-    return (peek(bytes, place) | ninthByte << 1 << (~place & 7 | 56)) & (-1L >>> -width);
+    return (peek(bytes, place) | ninthByte << 1 << (63 - (place & 7))) & (-1L >>> -width);
   }
 
   public BitReader wrap(byte[] array, int firstByte) {

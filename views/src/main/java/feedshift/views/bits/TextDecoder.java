@@ -64,7 +64,7 @@ public final class TextDecoder {
 
   /** A part's state is its place in the array, over where its next code starts. */
   private long stateAt(int firstByte) {
-    return (long) Byte.SIZE * firstByte << Short.SIZE | escaped[' '] >>> Short.SIZE;
+    return ((long) Byte.SIZE * firstByte) << Short.SIZE | escaped[' '] >>> Short.SIZE;
   }
 
   private long nextThree(long state, byte[] coded, byte[] text, int at) {

@@ -54,7 +54,7 @@ def trial(c, n):
 
 
 try:
-    with Cluster(launcher()) as c:
+    with Cluster(launcher(), "--list-copies", "1") as c:
         for i in range(1, 40):  # so that no node is cold
             c.save([checkin(i, i)], (EAST, WEST)[i % 2])
             c.checkins(7, EAST), c.checkins(7, WEST)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshots that one read takes, all at one cut. This is the fence: a copy is opened only at a
- * cut in which its store owns the shard, under the epoch that the caller names, and only if it
+ * cut in which its store owns the shard, or control lets it stand in, under the epoch that the caller names, and only if it
  * holds the events that the caller means.
  */
 final class OpenShards implements AutoCloseable {
@@ -41,10 +41,15 @@ final class OpenShards implements AutoCloseable {
    *
    * @param stores those in whose epochs the copies answer
    * @param barred the shards that may not be read
+   * @param standIns the shards whose copies also answer in the other store's epochs
    */
-  record Fence(Set<Role> stores, BitSet barred) {
+  record Fence(Set<Role> stores, BitSet barred, BitSet standIns) {
     /** For shadow reads. They run the same code as real ones, so that it is compiled for those. */
     static final Fence NONE = new Fence(EnumSet.of(Role.LIST, Role.ROW), new BitSet());
+
+    Fence(Set<Role> stores, BitSet barred) {
+      this(stores, barred, new BitSet());
+    }
   }
 
   private final Copies copies;
@@ -67,7 +72,7 @@ final class OpenShards implements AutoCloseable {
         return each;
       }
     }
-    if (!fence.stores.contains(Role.servingIn(epoch))) {
+    if (!fence.stores.contains(Role.servingIn(epoch)) && !fence.standIns.get(shard)) {
       throw new Refused(Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not this store's");
     }
     ShardReplica copy = copies.get(shard);

@@ -12,6 +12,8 @@ record Answer(int status, HttpHeaders headers, byte[] body, int length) {
   static final int BROKEN = 0;
   static final int TIMED_OUT = 1;
 
+  static final String STAND_IN = "Feedshift-Stand-In";
+
   /** What served a page. */
   record Source(String store, int shard, int epoch) {}
 
@@ -64,6 +66,10 @@ record Answer(int status, HttpHeaders headers, byte[] body, int length) {
     Integer epoch = headers.getInt("Feedshift-Epoch");
     if (shard == null || epoch == null || !("list".equals(store) || "row".equals(store))) {
       throw new WrongAnswer("headers", "store " + store + ", shard " + shard + ", epoch " + epoch);
+    }
+    String standIn = headers.get(STAND_IN);
+    if (standIn != null && !standIn.equals(store.equals("list") ? "row" : "list")) {
+      throw new WrongAnswer("headers", standIn + " stood in for the " + store + " store");
     }
     return new Source(store, shard, epoch);
   }

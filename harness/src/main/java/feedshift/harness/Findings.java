@@ -19,7 +19,8 @@ final class Findings {
     UNANSWERED_WRITES,
     UNANSWERED_RESENDS,
     FAILED_READS,
-    RETRIED_READS
+    RETRIED_READS,
+    STAND_IN_PAGES
   }
 
   /** What one load machine tells the first. */

@@ -177,6 +177,9 @@ final class LiveReads {
           if (!"hot-set".equals(answer.headers().get("Feedshift-Content"))) {
             lane.record(Measurements.Metric.GATHERED_PAGE, due, finished - due);
           }
+          if (answer.headers().contains(Answer.STAND_IN)) {
+            lane.rig().findings().add(Findings.Count.STAND_IN_PAGES, 1);
+          }
           long aroundCutover = epochs.observe(source, due, finished);
           if (aroundCutover > 0) {
             lane.record(Measurements.Metric.AROUND_CUTOVER, finished, aroundCutover);

@@ -72,6 +72,7 @@ class HistoryTest {
             false,
             0,
             null,
+            none,
             none);
     for (long second = 0; second < seconds; second++) {
       now += 1000;

@@ -13,6 +13,7 @@ final class EpochCheck {
   private record Watcher(String gateway, int shard, boolean pages) {}
 
   private final Scoreboard score;
+  private final StandInCheck standIns;
   private final Map<Epoch, String> stores = new HashMap<>();
 
   /** Rising epochs by the time of the answer's end. */
@@ -20,6 +21,7 @@ final class EpochCheck {
 
   EpochCheck(Scoreboard score) {
     this.score = score;
+    standIns = new StandInCheck(score);
   }
 
   void checkPage(Exchange page) {
@@ -30,10 +32,12 @@ final class EpochCheck {
         Integer.parseInt(reply.header("feedshift-shard")),
         Long.parseLong(reply.header("feedshift-epoch")),
         reply.header("feedshift-store"));
+    standIns.checkPage(page);
   }
 
   void checkStatus(Exchange status) {
     score.checked(Promise.FENCED_EPOCHS);
+    standIns.checkStatus(status);
     for (JsonNode shard : status.reply().json().required("shards")) {
       check(
           status,

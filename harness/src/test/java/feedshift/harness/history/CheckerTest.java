@@ -24,6 +24,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -329,6 +330,44 @@ class CheckerTest {
     read(EAST, POSTS);
     status(1, "row");
     expect(FENCED_EPOCHS);
+  }
+
+  @Test
+  void aStandInForAShardThatIsHeld() {
+    statusWithGoal("ready", 1);
+    readFromStandIn("row");
+    statusWithGoal("ready", 1);
+    expect(FENCED_EPOCHS);
+  }
+
+  @Test
+  void aStandInBetweenTwoHoldsIsFine() {
+    statusWithGoal("ready", 1);
+    readFromStandIn("row");
+    statusWithGoal("ready", 3);
+    expect();
+  }
+
+  @Test
+  void aStoreThatStandsInForItself() {
+    readFromStandIn("list");
+    expect(FENCED_EPOCHS);
+  }
+
+  private void readFromStandIn(String store) {
+    Reply page = ModelCluster.read(POSTS, List.of(), "s");
+    Map<String, String> headers = new HashMap<>(page.headers());
+    headers.put("Feedshift-Stand-In", store);
+    pass(2);
+    add(Call.get(EAST, POSTS), new Reply(200, headers, page.body()));
+    pass(2);
+  }
+
+  private void statusWithGoal(String goal, int lastCommand) {
+    String json =
+        """
+        {"shards":[{"shard":0,"epoch":1,"serving":"list","goal":"%s"}],"audit":[{"id":%d}]}""";
+    add(Call.get(EAST, Call.STATUS_PATH), reply(200, json.formatted(goal, lastCommand)));
   }
 
   @Test

@@ -134,7 +134,9 @@ class StandInTest {
     int gateway = app.gateway(EAST);
     int control = cluster.nodes(EAST, Role.CONTROL)[0];
     Cut cut =
-        world.call(gateway, control, ControlApi.VISIBLE, new ControlApi.VisibleQuery(-1, null)).cut();
+        world
+            .call(gateway, control, ControlApi.VISIBLE, new ControlApi.VisibleQuery(-1, null))
+            .cut();
     var query =
         new StoreApi.FeedQuery(
             cut.number(), 1, FeedKind.HOME, author, new StoreApi.Stretch(null, 1), List.of());

@@ -366,7 +366,8 @@ class CheckerTest {
   private void statusWithGoal(String goal, int lastCommand) {
     String json =
         """
-        {"shards":[{"shard":0,"epoch":1,"serving":"list","goal":"%s"}],"audit":[{"id":%d}]}""";
+        {"shards":[{"shard":0,"epoch":1,"serving":"list","goal":"%s"}],"audit":[{"id":%d}]}\
+        """;
     add(Call.get(EAST, Call.STATUS_PATH), reply(200, json.formatted(goal, lastCommand)));
   }
 

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshots that one read takes, all at one cut. This is the fence: a copy is opened only at a
- * cut in which its store owns the shard, or control lets it stand in, under the epoch that the caller names, and only if it
- * holds the events that the caller means.
+ * cut in which its store owns the shard, or control lets it stand in, under the epoch that the
+ * caller names, and only if it holds the events that the caller means.
  */
 final class OpenShards implements AutoCloseable {
   /** The copy is live, and has yet to apply the cut or to be compared with the log. */

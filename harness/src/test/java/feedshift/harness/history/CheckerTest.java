@@ -368,7 +368,7 @@ class CheckerTest {
         """
         {"shards":[{"shard":0,"epoch":1,"serving":"list","goal":"%s"}],"audit":[{"id":%d}]}\
         """;
-    add(Call.get(EAST, Call.STATUS_PATH), reply(200, json.formatted(goal, lastCommand)));
+    add(Call.get(EAST, Call.STATUS_PATH), reply(200, json));
   }
 
   @Test

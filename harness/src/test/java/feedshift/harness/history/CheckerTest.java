@@ -367,7 +367,8 @@ class CheckerTest {
     String json =
         """
         {"shards":[{"shard":0,"epoch":1,"serving":"list","goal":"%s"}],"audit":[{"id":%d}]}\
-        """.formatted(goal, lastCommand);
+        """
+            .formatted(goal, lastCommand);
     add(Call.get(EAST, Call.STATUS_PATH), reply(200, json));
   }
 

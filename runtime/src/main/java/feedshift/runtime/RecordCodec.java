@@ -81,7 +81,8 @@ enum RecordCodec {
                   out.putSized(value.getBytes(StandardCharsets.UTF_8)),
               in -> new String(in.getSized(), StandardCharsets.UTF_8));
       case "byte[]" ->
-          codec((byte[] value, ByteWriter out) -> out.putSizedOrBorrow(value), ByteReader::getSized);
+          codec(
+              (byte[] value, ByteWriter out) -> out.putSizedOrBorrow(value), ByteReader::getSized);
       case "int[]" -> codec(RecordCodec::writeInts, RecordCodec::readInts);
       case "long[]" -> codec(RecordCodec::writeLongs, RecordCodec::readLongs);
       default -> throw new IllegalArgumentException("no codec for " + raw);

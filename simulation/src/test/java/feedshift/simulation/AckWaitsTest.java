@@ -127,7 +127,9 @@ class AckWaitsTest {
         nodes.add(shape.node(dc, i, Role.GATEWAY));
       }
     }
-    Cluster cluster = new Cluster(world, shape, plain.withNodes(nodes).withLog(recentIdentities, null), new Diary(world));
+    Cluster cluster =
+        new Cluster(
+            world, shape, plain.withNodes(nodes).withLog(recentIdentities, null), new Diary(world));
     Duration third = Duration.ofNanos(1000 * roundTripMicros / 3);
     for (int from : cluster.all()) {
       world.setSyncTime(from, Duration.ofNanos(1000 * syncMicros));
@@ -150,8 +152,7 @@ class AckWaitsTest {
     long sent = world.nanoTime();
     cluster.send(
         gateways[random.nextInt(gateways.length)],
-        App.write(
-            App.each(0, EVENTS_IN_A_WRITE, _ -> nextEvent(app))),
+        App.write(App.each(0, EVENTS_IN_A_WRITE, _ -> nextEvent(app))),
         reply -> {
           assertThat(reply.status()).isEqualTo(200);
           millis.add((world.nanoTime() - sent) / 1e6);

@@ -56,8 +56,8 @@ final class ColdLookups {
   }
 
   /**
-   * Starts the lookups of small live appends while they wait for the next entry, so that they do not
-   * miss it. The others wait in the inbox, which has more room.
+   * Starts the lookups of small live appends while they wait for the next entry, so that they do
+   * not miss it. The others wait in the inbox, which has more room.
    */
   void startEarly(Inbox inbox) {
     IdentityIndex index = indexKeeper.index();

@@ -12,7 +12,9 @@ record Circle(int[] nodes) {
     return nodes[placeOf(chunk)];
   }
 
-  /** Who relays a chunk if its relay does not. One relay's chunks are spread over all the others. */
+  /**
+   * Who relays a chunk if its relay does not. One relay's chunks are spread over all the others.
+   */
   int substituteFor(ChangesQuery chunk) {
     if (nodes.length == 1) {
       return NOBODY;

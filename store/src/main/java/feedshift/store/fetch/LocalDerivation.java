@@ -6,9 +6,9 @@ import feedshift.core.config.Sharding;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.store.copies.CacheBudget;
 import feedshift.views.changes.ChangeSet;
 import feedshift.views.changes.RangeEvents;
-import feedshift.store.copies.CacheBudget;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks the log for a replay's events, and derives their changes on this node. That takes most of a
- * move's work off the nodes that acknowledge writes. Events are about as large as the changes of all
- * shards, so a query for fewer is left to the log. See journal/the-log-sends-bytes.md.
+ * move's work off the nodes that acknowledge writes. Events are about as large as the changes of
+ * all shards, so a query for fewer is left to the log. See journal/the-log-sends-bytes.md.
  */
 final class LocalDerivation implements ChangeSource {
   private static final Logger LOG = LoggerFactory.getLogger(LocalDerivation.class);

@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  * replay gets there, and keeps it until the others have taken their parts or the room is needed.
  *
  * <p>A node that asks early waits for that, and few chunks are kept at a time. If this node falls
- * behind, it passes its chunks on to their substitutes, which halves its work. It does so only while
- * the other relays have room for what it has yet to take. Past that the others wait for it, since the
- * log would have to read those chunks again. A node that has waited in vain is not made to wait again
- * until the two are back in step.
+ * behind, it passes its chunks on to their substitutes, which halves its work. It does so only
+ * while the other relays have room for what it has yet to take. Past that the others wait for it,
+ * since the log would have to read those chunks again. A node that has waited in vain is not made
+ * to wait again until the two are back in step.
  */
 final class RelayedChunks {
   static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -87,7 +87,13 @@ final class RelayedChunks {
 
   /** {@code shards} are consecutive, and are those that the circle's nodes may ask for. */
   RelayedChunks(
-      Host host, Loop loop, Layout layout, ChangeSource log, int[] shards, Supplier<Circle> circle, LongSupplier lineage) {
+      Host host,
+      Loop loop,
+      Layout layout,
+      ChangeSource log,
+      int[] shards,
+      Supplier<Circle> circle,
+      LongSupplier lineage) {
     this.circle = circle;
     this.host = host;
     this.log = log;

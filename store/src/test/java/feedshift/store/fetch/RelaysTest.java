@@ -301,7 +301,8 @@ class RelaysTest {
     world.runFor(Duration.ofMillis(1));
   }
 
-  private CompletableFuture<LogApi.Changes> derive(int caller, int replica, LogApi.ChangesQuery query) {
+  private CompletableFuture<LogApi.Changes> derive(
+      int caller, int replica, LogApi.ChangesQuery query) {
     if (query.pace() != null && deriving > 0) {
       // A paced log node takes one chunk at a time here, and has the other callers ask again.
       return CompletableFuture.failedFuture(new Refused(Refused.Reason.OVERLOADED, "paced"));

@@ -4,22 +4,23 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a whole process to a third of the machine's cores for a while. No priority reaches its
- * collector and its compilers, which an ordinary user could not raise again. And on a nearly full
- * machine the kernel stops looking for a free core for each thread that wakes. See
+ * Keeps a process, or only its optimizing compiler, to a quarter of a shared machine's cores. No
+ * priority reaches a collector or a compiler, since an ordinary user could not raise it again. And
+ * on a nearly full machine the kernel stops looking for a free core for each thread that wakes. See
  * journal/idle-move.md. Safe on any thread.
  */
 public final class Confinement {
-  private static final int PART = 3;
+  private static final int PART = 4;
 
   /** On a smaller machine, a part would leave most of the idle time unused. */
-  private static final int LEAST_CORES = 12;
+  private static final int LEAST_CORES = 16;
 
   private final int place;
 
   /** The cores that the process had before, while it is confined. */
   private @Nullable BitSet before;
 
+  private boolean isCompilerConfined;
   private boolean hasEnded;
 
   /** Processes that name the same cluster get the same cores. */
@@ -27,6 +28,17 @@ public final class Confinement {
     place = String.valueOf(cluster).hashCode();
   }
 
+  /**
+   * Confines the compiler for good. A move's first second gives every node cold code at once, and
+   * their compilers together would fill the machine.
+   */
+  public synchronized void confineCompiler() {
+    isCompilerConfined = true;
+    BitSet part = partOf(Linux.allowedCores(), place);
+    BackgroundPriority.compilerThreads().forEach(thread -> Linux.allowCores(thread, part));
+  }
+
+  /** Confines the whole process, or ends that. */
   public synchronized void set(boolean isConfined) {
     if (isConfined && before == null && !hasEnded) {
       before = Linux.allowedCores();
@@ -34,6 +46,9 @@ public final class Confinement {
     } else if (!isConfined && before != null) {
       moveAllThreadsTo(before);
       before = null;
+      if (isCompilerConfined) {
+        confineCompiler();
+      }
     }
   }
 

@@ -1,11 +1,13 @@
 package feedshift.host.os;
 
+import feedshift.runtime.CpuTimes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +24,11 @@ public final class IdleThreads implements Executor, AutoCloseable {
   /** A thread is judged each time that it has waited so long for a core, in all. */
   private static final long JUDGED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** It has starved if it has waited so many times as long as it has run. */
+  /** It seems starved if it has waited so many times as long as it has run. */
   private static final int STARVED_RATIO = 50;
+
+  /** The kernel can also leave one thread behind another for seconds, beside free cores. */
+  private static final double MOST_IDLE_SHARE = 0.05;
 
   /** Each return to these threads may cost the tasks that then starve. */
   private static final long AVOIDED_NANOS = TimeUnit.HOURS.toNanos(1);
@@ -33,6 +38,9 @@ public final class IdleThreads implements Executor, AutoCloseable {
     long lookedAt = System.nanoTime();
     long ranNanos;
     long waitedNanos;
+
+    /** Its cores' times at that moment, if it seemed starved then. */
+    @Nullable CpuTimes whenSuspected;
   }
 
   @SuppressWarnings("ThreadLocalUsage") // It marks the threads of this pool alone.
@@ -97,15 +105,22 @@ public final class IdleThreads implements Executor, AutoCloseable {
     }
     long ran = Long.parseLong(times[0]) - account.ranNanos;
     long waited = Long.parseLong(times[1]) - account.waitedNanos;
-    if (waited >= JUDGED_WAIT_NANOS) {
-      account.ranNanos += ran;
-      account.waitedNanos += waited;
-      if (waited > STARVED_RATIO * ran && !areAvoided()) {
-        avoidedUntil = System.nanoTime() + AVOIDED_NANOS;
-        LOG.warn(
-            "this machine has no idle core, so background work now takes a share of busy ones");
-      }
+    if (waited < JUDGED_WAIT_NANOS) {
+      return;
     }
+    account.ranNanos += ran;
+    account.waitedNanos += waited;
+    CpuTimes before = account.whenSuspected;
+    CpuTimes now = waited > STARVED_RATIO * ran ? new ProcessorTimes().read() : null;
+    account.whenSuspected = now;
+    if (before != null && now != null && wereBusy(before, now) && !areAvoided()) {
+      avoidedUntil = System.nanoTime() + AVOIDED_NANOS;
+      LOG.warn("this machine has no idle core, so background work now takes a share of busy ones");
+    }
+  }
+
+  private static boolean wereBusy(CpuTimes before, CpuTimes now) {
+    return now.idle() - before.idle() <= MOST_IDLE_SHARE * (now.total() - before.total());
   }
 
   @Override

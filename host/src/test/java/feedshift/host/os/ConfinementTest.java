@@ -14,12 +14,12 @@ class ConfinementTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "4; 16; 0; {4, 5, 6, 7}",
-        "4; 16; -2; {4, 5, 14, 15}",
-        "0; 14; 2147483647; {1, 2, 3, 4}",
+        "4; 20; 0; {4, 5, 6, 7}",
+        "4; 20; -2; {4, 5, 18, 19}",
+        "0; 18; 2147483647; {1, 2, 3, 4}",
         "2; 6; 1; {2, 3, 4, 5}"
       })
-  void aLargeMachineGivesAThirdOfTheAllowedCores(int from, int to, int place, String part) {
+  void aLargeMachineGivesAQuarterOfTheAllowedCores(int from, int to, int place, String part) {
     BitSet allowed = new BitSet();
     allowed.set(from, to);
     assertThat(Confinement.partOf(allowed, place)).hasToString(part);

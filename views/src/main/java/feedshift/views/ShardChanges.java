@@ -1,5 +1,6 @@
 package feedshift.views;
 
+import feedshift.views.restrictions.RestrictionAdvance;
 import feedshift.core.config.Sharding;
 import feedshift.views.changes.Slice;
 import feedshift.views.counters.CounterAdvance;
@@ -18,6 +19,7 @@ public final class ShardChanges implements AutoCloseable {
   final FeedChanges feeds;
   final PostBodies bodies;
   final CounterAdvance counters;
+  final RestrictionAdvance restrictions;
   private final boolean hasFeeds;
 
   public ShardChanges(Sharding sharding, int shard, Workspace space) {
@@ -29,6 +31,7 @@ public final class ShardChanges implements AutoCloseable {
       Sharding sharding, int shard, Workspace space, @Nullable SecondThread second) {
     hasFeeds = sharding.holdsFeeds(shard);
     feeds = new FeedChanges(sharding, space.part(2));
+    restrictions = new RestrictionAdvance(space.part(8));
     bodies = new PostBodies(space.part(4));
     counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1), second);
   }
@@ -37,6 +40,7 @@ public final class ShardChanges implements AutoCloseable {
   public void add(Slice slice) {
     if (hasFeeds) {
       feeds.add(slice);
+      restrictions.add(slice);
     }
     bodies.add(slice);
     counters.add(slice);
@@ -45,6 +49,7 @@ public final class ShardChanges implements AutoCloseable {
   @Override
   public void close() {
     feeds.close();
+    restrictions.close();
     bodies.close();
     counters.close();
   }

@@ -44,7 +44,7 @@ public final class FlowApi {
     public static Load of(EventType type) {
       return switch (type) {
         case LIKE, UNLIKE, EDIT -> LIGHT;
-        case FOLLOW, UNFOLLOW -> FOLLOW;
+        case FOLLOW, UNFOLLOW, MUTE, UNMUTE, BLOCK, UNBLOCK -> FOLLOW;
         case REVIEW, PHOTO, CHECKIN, DELETE -> POST;
       };
     }

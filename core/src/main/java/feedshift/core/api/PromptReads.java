@@ -18,7 +18,8 @@ public final class PromptReads {
           StoreApi.REFERENCES,
           StoreApi.RATING,
           StoreApi.FOLLOWS,
-          ViewApi.READ);
+          ViewApi.READ,
+          RestrictionsApi.READ);
 
   private PromptReads() {}
 

@@ -30,7 +30,8 @@ public final class StoreApi {
    * Asks for a stretch of a feed.
    *
    * @param follows for a home feed, its owner's follows and unfollows that the cut lacks: for each
-   *     followee the deciding one, in the order of their ids
+   *     followee the deciding one, in the order of their ids. Its mutes and blocks are among them
+   * @param viewer the user whom {@link FeedRow#mayBeRestricted} is to speak of, or {@link #NO_VIEWER}
    */
   public record FeedQuery(
       long cut,
@@ -39,7 +40,10 @@ public final class StoreApi {
       long subject,
       Stretch stretch,
       List<OwnFollow> follows,
-      @Nullable CutIdentity identity) {
+      @Nullable CutIdentity identity,
+      long viewer) {
+    public static final long NO_VIEWER = -1;
+
     public FeedQuery(
         long cut,
         int epoch,
@@ -47,7 +51,7 @@ public final class StoreApi {
         long subject,
         Stretch stretch,
         List<OwnFollow> follows) {
-      this(cut, epoch, kind, subject, stretch, follows, null);
+      this(cut, epoch, kind, subject, stretch, follows, null, NO_VIEWER);
     }
   }
 
@@ -73,7 +77,7 @@ public final class StoreApi {
     }
   }
 
-  /** A follow or unfollow, with its stamp and id as {@link FollowState} has them. */
+  /** A follow, mute or block, or the end of one, with its stamp and id as a store has them. */
   public record OwnFollow(long followee, long stamp, long id) {}
 
   /**
@@ -85,10 +89,12 @@ public final class StoreApi {
    * @param references pairs of an author and a time. That author's posts of that time and older are
    *     in the feed too, and the caller merges them in with {@link #REFERENCES}
    * @param laterCuts the fingerprints of the cuts after the query's, up to {@code validThrough}.
+   * @param mayBeRestricted false if the query's viewer has never been on either side of a block, nor
+   *     for a home feed has muted anyone
    */
-  public record FeedRow(long validThrough, long[] entries, long[] references, long[] laterCuts) {
+  public record FeedRow(long validThrough, long[] entries, long[] references, long[] laterCuts, boolean mayBeRestricted) {
     public FeedRow(long validThrough, long[] entries, long[] references) {
-      this(validThrough, entries, references, new long[0]);
+      this(validThrough, entries, references, new long[0], false);
     }
 
     /** Whether it is also the answer at a cut after the query's. */

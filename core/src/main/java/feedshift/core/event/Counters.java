@@ -39,14 +39,14 @@ public final class Counters {
   private Counters() {}
 
   public static void count(EventView event, Sink sink) {
-    if (ImpliedDelete.is(event)) {
+    if (ImpliedDelete.is(event) || event.type().isRestriction()) {
       return;
     }
     sink.raise(Subject.USER, event.actor(), 0, actorSlot(event.type()));
     countForOthers(event, sink);
   }
 
-  /** The counter that every event raises for its actor. */
+  /** The counter that an event of the first nine types raises for its actor. */
   public static int actorSlot(EventType type) {
     return type.ordinal();
   }
@@ -61,7 +61,7 @@ public final class Counters {
       case FOLLOW, UNFOLLOW ->
           sink.raise(
               Subject.USER, event.subject(), 0, FOLLOWED + type - EventType.FOLLOW.ordinal());
-      case EDIT, DELETE -> {}
+      case EDIT, DELETE, MUTE, UNMUTE, BLOCK, UNBLOCK -> {}
     }
   }
 }

@@ -1,5 +1,8 @@
 package feedshift.core.event;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.Map;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 
@@ -17,6 +20,16 @@ final class PackedHead {
 
   /** An id of up to so many hexadecimal digits follows their count. */
   private static final int MOST_DIGITS = 14;
+
+  /**
+   * The types by their four-bit codes. Only a type with a text needs one, so a later type takes any
+   * free code, and event types are not limited to sixteen.
+   */
+  private static final Map<Integer, EventType> TYPES =
+      Map.of(0, EventType.REVIEW, 1, EventType.PHOTO, 2, EventType.CHECKIN, 5, EventType.EDIT);
+
+  private static final Map<EventType, Integer> CODES =
+      TYPES.entrySet().stream().collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
 
   private final byte[] bytes;
   private final int offset;
@@ -36,7 +49,7 @@ final class PackedHead {
   /** Whether the head of a post or an edit fits in so many bytes. */
   static boolean fits(EventView event, int length) {
     long target = event.type().isPost() ? event.subject() : event.post();
-    return (event.type().isPost() || event.subject() == event.actor())
+    return CODES.containsKey(event.type()) && (event.type().isPost() || event.subject() == event.actor())
         && widthOf(event.time()) <= TIME_BITS
         && bitsOfId(event.actor()) + bitsOfId(event.id()) + bitsOfId(target) + widthOf(event.time())
             <= bitsIn(length);
@@ -46,7 +59,7 @@ final class PackedHead {
   static void write(Event event, byte[] bytes, int offset, int length) {
     Arrays.fill(bytes, offset, offset + length, (byte) 0);
     bytes[offset + TYPE_AT] =
-        (byte) (MARK | event.type().ordinal() << RATING_BITS | event.rating());
+        (byte) (MARK | Objects.requireNonNull(CODES.get(event.type())) << RATING_BITS | event.rating());
     PackedHead head = new PackedHead(bytes, offset, length);
     head.putId(event.actor());
     head.putId(event.id());
@@ -56,11 +69,10 @@ final class PackedHead {
 
   static Event read(byte[] bytes, int offset, int length) {
     int typeAndRating = bytes[offset + TYPE_AT] & (MARK - 1);
-    int ordinal = typeAndRating >> RATING_BITS;
-    if (length <= TYPE_AT || ordinal >= EventType.values().length) {
+    EventType type = TYPES.get(typeAndRating >> RATING_BITS);
+    if (length <= TYPE_AT || type == null) {
       throw new DamagedData("an event has no valid type");
     }
-    EventType type = EventType.values()[ordinal];
     PackedHead head = new PackedHead(bytes, offset, length);
     long actor = head.getId();
     long id = head.getId();

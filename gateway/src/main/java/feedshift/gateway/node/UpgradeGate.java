@@ -9,7 +9,7 @@ public final class UpgradeGate {
   private UpgradeGate() {}
 
   /** Throws a {@link Problem} that names the feature, unless the cluster has the version. */
-  public static void require(Layout layout, ClusterVersion version, String feature) {
+  public static void require(Layout layout, ClusterVersion version, Object feature) {
     if (!layout.isAtLeast(version)) {
       throw new Problem(
           501,

@@ -1,5 +1,8 @@
 package feedshift.gateway.query;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import feedshift.core.event.Restrictions;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.OwnWrite;
 import feedshift.core.api.LogApi.OwnWrites;
@@ -71,11 +74,30 @@ public final class Overlay {
     return incomplete;
   }
 
-  /** For a home feed, its owner's deciding follow or unfollow of each user, by their ids. */
+  /**
+   * For a home feed, its owner's deciding follow or unfollow of each user and all their {@link
+   * #restrictions}, by those users' ids.
+   */
   public List<StoreApi.OwnFollow> followsIn(Query.Page page) {
-    return page.kind() == FeedKind.HOME
-        ? List.copyOf(followsBy(page.subject()).values())
-        : List.of();
+    if (page.kind() != FeedKind.HOME || events.isEmpty()) {
+      return List.of();
+    }
+    List<StoreApi.OwnFollow> all = new ArrayList<>(followsBy(page.subject()).values());
+    all.addAll(restrictions());
+    all.sort(Comparator.comparingLong(StoreApi.OwnFollow::followee));
+    return all;
+  }
+
+  /** Each mute and block among the writes, and each end of one. */
+  public List<StoreApi.OwnFollow> restrictions() {
+    return events.stream()
+        .filter(event -> event.type().isRestriction())
+        .map(event ->
+            new StoreApi.OwnFollow(
+                event.subject(),
+                Restrictions.stamp(Restrictions.kindOf(event.type()), event),
+                event.id()))
+        .toList();
   }
 
   /** A user's deciding follow or unfollow among the writes, for each followee. */

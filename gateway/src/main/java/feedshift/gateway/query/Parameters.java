@@ -1,5 +1,7 @@
 package feedshift.gateway.query;
 
+import feedshift.core.api.ViewApi;
+import feedshift.core.event.Restrictions;
 import feedshift.core.config.View;
 import feedshift.core.feed.FeedKind;
 import feedshift.gateway.http.Decimals;
@@ -97,7 +99,8 @@ public final class Parameters {
     if (cursor != null && !cursor.session().isEmpty()) {
       session.include(cursor.session());
     }
-    return new Query.Page(kind, subject, paging, unbatched);
+    long viewer = viewer();
+    return new Query.Page(kind, subject, kind == FeedKind.HOME ? subject : viewer, paging, unbatched);
   }
 
   private int limit() {
@@ -114,9 +117,16 @@ public final class Parameters {
   }
 
   public Query.Users users(UserList list, long user, long post) {
+    return new Query.Users(list, user, post, listCursor(), limit());
+  }
+
+  public Query.Restricted restricted(long user, Restrictions.Kind kind) {
+    return new Query.Restricted(user, kind, listCursor(), limit());
+  }
+
+  private ViewApi.@Nullable Item listCursor() {
     String token = single("cursor");
-    var after = token == null || token.isEmpty() ? null : ListCursor.decode(token);
-    return new Query.Users(list, user, post, after, limit());
+    return token == null || token.isEmpty() ? null : ListCursor.decode(token);
   }
 
   public Query.Totals totals() {

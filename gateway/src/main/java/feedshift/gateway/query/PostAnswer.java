@@ -1,5 +1,6 @@
 package feedshift.gateway.query;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import feedshift.core.event.Event;
 import feedshift.core.event.PostState;
 import feedshift.gateway.http.JsonOut;
@@ -10,8 +11,9 @@ import feedshift.gateway.http.Response;
  * One post. Only its body names its restaurant, whose counters take a second gather at the same
  * cut.
  */
-public final class PostAnswer implements Answer {
+public final class PostAnswer implements Screened {
   private final Values values = new Values(1, true);
+  private LongSet blocked = LongSet.of();
 
   public PostAnswer(Query.PostId post) {
     values.addPost(post.author(), post.id());
@@ -25,14 +27,25 @@ public final class PostAnswer implements Answer {
 
   @Override
   public Response toResponse(JsonOut json) {
-    Event post = PostState.shown(values.state(0));
+    boolean isBlocked = !blocked.isEmpty();
+    Event post = isBlocked ? null : PostState.shown(values.state(0));
     if (post == null) {
-      return (PostState.hasArrived(values.state(0))
+      return (!isBlocked && PostState.hasArrived(values.state(0))
               ? new Problem(410, "the post was deleted")
               : new Problem(404, "there is no such post"))
           .toResponse();
     }
     EventJson.writeEntry(json, post, values, 0, 0);
     return Response.json(200, json);
+  }
+
+  @Override
+  public long[] usersToScreen() {
+    return values.users.keys.toLongArray();
+  }
+
+  @Override
+  public void omit(LongSet users) {
+    blocked = users;
   }
 }

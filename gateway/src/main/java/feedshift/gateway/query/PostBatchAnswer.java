@@ -1,16 +1,18 @@
 package feedshift.gateway.query;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import feedshift.core.event.Event;
 import feedshift.core.event.PostState;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Response;
 import java.util.List;
 
-/** Posts by their ids, from one cut. An unknown or deleted post is null. */
-public final class PostBatchAnswer extends EntriesAnswer {
+/** Posts by their ids, from one cut. An unknown, deleted or blocked post is null. */
+public final class PostBatchAnswer extends EntriesAnswer implements Screened {
   private final List<Query.PostId> posts;
   private final Values values;
   private final int[] authors;
+  private LongSet blocked = LongSet.of();
 
   public PostBatchAnswer(Query.PostBatch batch) {
     posts = batch.posts();
@@ -47,7 +49,7 @@ public final class PostBatchAnswer extends EntriesAnswer {
     for (; i < posts.size() && json.size() < enoughBytes; i++) {
       json.name(posts.get(i).author() + ":" + posts.get(i).id());
       Event post = PostState.shown(values.state(i));
-      if (post == null) {
+      if (post == null || blocked.contains(post.actor())) {
         json.string(null);
       } else {
         EventJson.writeEntry(json, post, values, i, authors[i]);
@@ -57,5 +59,15 @@ public final class PostBatchAnswer extends EntriesAnswer {
       json.endObject().endObject();
     }
     return i;
+  }
+
+  @Override
+  public long[] usersToScreen() {
+    return values.users.keys.toLongArray();
+  }
+
+  @Override
+  public void omit(LongSet users) {
+    blocked = users;
   }
 }

@@ -1,5 +1,7 @@
 package feedshift.gateway.query;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import feedshift.core.api.StoreApi.OwnFollow;
 import feedshift.core.api.ViewApi.Item;
 import feedshift.core.event.FollowState;
@@ -18,7 +20,7 @@ import java.util.TreeMap;
 /**
  * A page of a {@link UserList}. Each of the viewer's own writes may add, move or remove an item.
  */
-public final class UsersAnswer implements Answer {
+public final class UsersAnswer implements Screened {
   private final Values values = new Values(0, false);
   private final Query.Users page;
   private final long owner;
@@ -27,25 +29,22 @@ public final class UsersAnswer implements Answer {
   private final SortedMap<Long, OwnFollow> ownWrites = new TreeMap<>();
 
   private final ViewValues read;
+  private final long subject;
+  private LongSet blocked = LongSet.of();
 
   public UsersAnswer(Query.Users page, long viewer, Overlay overlay) {
     this.page = page;
     boolean isOfPost = page.list() == UserList.LIKERS;
     owner = isOfPost ? page.user() : Graph.NO_OWNER;
-    long subject = isOfPost ? page.post() : page.user();
+    subject = isOfPost ? page.post() : page.user();
     switch (page.list()) {
       case LIKERS -> ownWrites.computeIfAbsent(viewer, _ -> overlay.likeOf(page.user(), subject));
       case FOLLOWERS ->
           ownWrites.computeIfAbsent(viewer, _ -> overlay.followsBy(viewer).get(subject));
       case FOLLOWING -> ownWrites.putAll(overlay.followsBy(subject));
     }
-    // One more item than the page takes shows whether there is a next page.
-    int limit = page.limit() + 1 + ownWrites.size();
     Switches switches = page.list().switches();
-    var list =
-        new ViewValues.WantedList(
-            page.user(), shard -> switches.stretchOf(shard, owner, subject, page.after(), limit));
-    read = new ViewValues(page.list().view(), list);
+    read = stretch(page.after(), itemsNeeded());
     ownWrites
         .keySet()
         .forEach(user -> read.add(page.user(), switches.stateOf(owner, subject, user)));
@@ -57,6 +56,35 @@ public final class UsersAnswer implements Answer {
     return values;
   }
 
+  /** One more item than the page takes shows whether there is a next page. */
+  public int itemsNeeded() {
+    return page.limit() + 1 + ownWrites.size();
+  }
+
+  /** What to ask the view for a stretch of this list. */
+  public ViewValues stretch(@Nullable Item after, int limit) {
+    Switches switches = page.list().switches();
+    return new ViewValues(
+        page.list().view(),
+        new ViewValues.WantedList(
+            page.user(), shard -> switches.stretchOf(shard, owner, subject, after, limit)));
+  }
+
+  /** The first stretch, whose items the caller may replace with those that the viewer may see. */
+  public ViewValues firstStretch() {
+    return read;
+  }
+
+  @Override
+  public long[] usersToScreen() {
+    return ownWrites.keySet().stream().mapToLong(Long::longValue).toArray();
+  }
+
+  @Override
+  public void omit(LongSet users) {
+    blocked = users;
+  }
+
   private List<Item> items() {
     List<Item> items = new ArrayList<>(read.items());
     items.removeIf(item -> ownWrites.containsKey(item.user()));
@@ -64,7 +92,7 @@ public final class UsersAnswer implements Answer {
     for (Map.Entry<Long, OwnFollow> own : ownWrites.entrySet()) {
       ViewValues.Switch state = read.switchAt(cell++, owner, own.getValue());
       Item item = new Item(FollowState.time(state.shown()), own.getKey());
-      if (state.isOn() && (page.after() == null || item.compareTo(page.after()) > 0)) {
+      if (state.isOn() && !blocked.contains(item.user()) && (page.after() == null || item.compareTo(page.after()) > 0)) {
         items.add(item);
       }
     }
@@ -74,8 +102,12 @@ public final class UsersAnswer implements Answer {
 
   @Override
   public Response toResponse(JsonOut json) {
-    List<Item> items = items();
-    List<Item> shown = items.subList(0, Math.min(items.size(), page.limit()));
+    return pageOf(items(), page.limit(), json);
+  }
+
+  /** Any items beyond the limit only say that the list goes on. */
+  static Response pageOf(List<Item> items, int limit, JsonOut json) {
+    List<Item> shown = items.subList(0, Math.min(items.size(), limit));
     json.beginObject().name("items").beginArray();
     for (Item item : shown) {
       json.beginObject().name("user").id(item.user()).name("time").number(item.time()).endObject();

@@ -50,7 +50,7 @@ public final class ViewValues {
     items = read;
   }
 
-  List<ViewApi.Item> items() {
+  public List<ViewApi.Item> items() {
     return items;
   }
 

@@ -79,6 +79,7 @@ final class JsonBenchmark {
                   new Query.Page(
                       FeedKind.HOME,
                       1,
+                      1,
                       new Paging(
                           50, null, null, new RefreshClock.Reading(TIME, 0, false, false, 0), 0),
                       false),

@@ -40,6 +40,7 @@ final class Clients {
   Clients(Recorder recorder, long seed) {
     this.recorder = recorder;
     traffic = new Traffic(seed, System::currentTimeMillis);
+    traffic.sendRestrictions();
     exports = new Exports(seed);
     watches = new Watches(seed);
     stream = new StreamReader(seed);

@@ -178,7 +178,7 @@ public final class Checker {
   private void match(Read read, Place top) {
     Question question =
         new Question(
-            read.isPage ? read.resource : read.exchange.call().path(),
+            read.isPage ? read.resource + " " + read.viewer : read.exchange.call().path(),
             top,
             read.exchange.call().passesHotSets());
     Exchange other = unmatched.get(question);

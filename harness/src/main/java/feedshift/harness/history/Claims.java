@@ -1,5 +1,6 @@
 package feedshift.harness.history;
 
+import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -121,8 +122,8 @@ final class Claims {
             deciding(post),
             state ->
                 status == 404
-                    ? state.maybeAllOut(versions)
-                    : state.maybeAnyIn(versions) && state.maybeAnyIn(ledger.deletes(post))));
+                    ? state.maybeAllOut(versions) || screen(post).mayOmit(state)
+                    : screen(post).mayPass(state) && state.maybeAnyIn(versions) && state.maybeAnyIn(ledger.deletes(post))));
   }
 
   private void following(Read.Follows pair) {
@@ -152,9 +153,13 @@ final class Claims {
         switch (list.name()) {
           case "likers" -> ledger.likers(new Identity(read.owner, list.post()));
           case "followers" -> ledger.followers(read.owner);
+          case "mutes" -> ledger.mutes(read.owner);
+          case "blocks" -> ledger.blocks(read.owner);
           default -> ledger.following(read.owner);
         };
-    claims.addAll(users.list(list.items(), top, !read.next.isEmpty()));
+    LongFunction<Screen> screens =
+        user -> list.name().equals("blocks") ? Screen.NONE : ledger.screen(read, user);
+    claims.addAll(users.list(list.items(), top, !read.next.isEmpty(), screens));
   }
 
   private void totalled(CounterKey key, Map<CounterKey, Long> totals) {
@@ -275,6 +280,7 @@ final class Claims {
     return state.maybeIn(version)
         && (winner == null || winner == version || state.maybeOut(winner))
         && state.maybeAllOut(ledger.deletes(post))
+        && screen(post).mayPass(state)
         && (!needsFollow(post)
             || state.maybeFirstIs(
                 follows(post), event -> event.type() == Event.Type.FOLLOW, false));
@@ -284,12 +290,18 @@ final class Claims {
     Identity post = version.event.identity();
     return state.maybeOut(version)
         || state.maybeAnyIn(ledger.deletes(post))
+        || screen(post).mayOmit(state)
         || (needsFollow(post)
             && state.maybeFirstIs(
                 follows(post), event -> event.type() == Event.Type.UNFOLLOW, true))
         || (ledger.winner(post) != version
             && ledger.versions(post).stream()
                 .anyMatch(rival -> rival != version && state.maybeIn(rival)));
+  }
+
+  /** Blocks leave ratings and totals as they are. */
+  private Screen screen(Identity post) {
+    return read.isPage || read.post != null ? ledger.screen(read, post.actor()) : Screen.NONE;
   }
 
   private boolean needsFollow(Identity post) {
@@ -302,10 +314,10 @@ final class Claims {
 
   /** The events that decide whether the answer holds a post. */
   private List<Fate> deciding(Identity post) {
-    return join(join(ledger.versions(post), ledger.deletes(post)), follows(post));
+    return join(join(ledger.versions(post), ledger.deletes(post)), join(follows(post), screen(post).events()));
   }
 
-  private static List<Fate> join(List<Fate> first, List<Fate> second) {
+  static List<Fate> join(List<Fate> first, List<Fate> second) {
     return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -34,7 +34,11 @@ record Event(
     EDIT,
     DELETE,
     FOLLOW,
-    UNFOLLOW;
+    UNFOLLOW,
+    MUTE,
+    UNMUTE,
+    BLOCK,
+    UNBLOCK;
 
     private final String word = name().toLowerCase(Locale.ROOT);
 
@@ -47,7 +51,16 @@ record Event(
     }
 
     boolean namesUser() {
-      return this == FOLLOW || this == UNFOLLOW;
+      return this == FOLLOW || this == UNFOLLOW || isRestriction();
+    }
+
+    boolean isRestriction() {
+      return this == MUTE || this == UNMUTE || this == BLOCK || this == UNBLOCK;
+    }
+
+    /** Whether it turns a switch on. */
+    boolean isOn() {
+      return this == LIKE || this == FOLLOW || this == MUTE || this == BLOCK;
     }
 
     boolean changesPost() {
@@ -143,6 +156,7 @@ record Event(
       case FOLLOW, UNFOLLOW ->
           List.of(own, new CounterKey("users", Long.toString(target), type.word() + "ed"));
       case EDIT, DELETE -> List.of(own);
+      case MUTE, UNMUTE, BLOCK, UNBLOCK -> List.of();
     };
   }
 

@@ -21,7 +21,7 @@ public final class FinalReads {
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
   private int out;
 
-  FinalReads(List<Identity> posts, boolean readsViews) {
+  FinalReads(List<Identity> posts, boolean readsViews, boolean hasRestrictions) {
     add(ALL_USERS_AND_RESTAURANTS);
     for (long user : World.USERS) {
       add("/v1/users/" + user + "/feed?limit=200");
@@ -43,6 +43,13 @@ public final class FinalReads {
     posts.forEach(post -> add(post.path()));
     if (readsViews) {
       ViewReads.ofEverything(posts).forEach(this::add);
+    }
+    for (int i = 0; hasRestrictions && i < World.USERS.size(); i++) {
+      long user = World.USERS.get(i);
+      add("/v1/users/" + user + "/mutes?limit=2");
+      add("/v1/users/" + user + "/blocks");
+      long restaurant = World.RESTAURANTS.get(i % World.RESTAURANTS.size());
+      add("/v1/restaurants/" + restaurant + "/feed?limit=20&viewer=" + user);
     }
     add(Call.EXPORT_PATH);
   }

@@ -1,5 +1,7 @@
 package feedshift.harness.history;
 
+import java.util.stream.Stream;
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +26,8 @@ final class Ledger {
   private final Map<Identity, Map<Long, List<Fate>>> likes = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> followers = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> following = new HashMap<>();
+  private final Map<Long, Map<Long, List<Fate>>> mutes = new HashMap<>();
+  private final Map<Long, Map<Long, List<Fate>>> blocks = new HashMap<>();
   private final Map<CounterKey, List<Fate>> counted = new HashMap<>();
   private final Map<Identity, Fate> winners = new HashMap<>();
   private final List<Fate> posts = new ArrayList<>();
@@ -49,6 +53,10 @@ final class Ledger {
         case EDIT -> add(edits, event.post(), fate);
         case DELETE -> add(deletes, event.post(), fate);
         case FOLLOW, UNFOLLOW -> add(follows, new Pair(event.actor(), event.target()), fate);
+        case MUTE, UNMUTE ->
+            add(mutes.computeIfAbsent(event.actor(), _ -> new TreeMap<>()), event.target(), fate);
+        case BLOCK, UNBLOCK ->
+            add(blocks.computeIfAbsent(event.actor(), _ -> new TreeMap<>()), event.target(), fate);
         case LIKE, UNLIKE ->
             add(likes.computeIfAbsent(event.post(), _ -> new TreeMap<>()), event.actor(), fate);
       }
@@ -65,7 +73,9 @@ final class Ledger {
     posts.sort(newestFirst);
     edits.values().forEach(list -> list.sort(newestFirst));
     follows.values().forEach(list -> list.sort(newestFirst));
-    likes.values().forEach(byUser -> byUser.values().forEach(list -> list.sort(newestFirst)));
+    Stream.of(likes.values(), mutes.values(), blocks.values())
+        .flatMap(Collection::stream)
+        .forEach(byUser -> byUser.values().forEach(list -> list.sort(newestFirst)));
     follows.forEach((pair, events) -> {
       followers.computeIfAbsent(pair.followed, _ -> new TreeMap<>()).put(pair.follower, events);
       following.computeIfAbsent(pair.follower, _ -> new TreeMap<>()).put(pair.followed, events);
@@ -113,6 +123,30 @@ final class Ledger {
 
   SwitchClaims following(long user) {
     return new SwitchClaims("users followed by " + user, following.getOrDefault(user, Map.of()));
+  }
+
+  SwitchClaims mutes(long user) {
+    return new SwitchClaims("users muted by " + user, mutes.getOrDefault(user, Map.of()));
+  }
+
+  SwitchClaims blocks(long user) {
+    return new SwitchClaims("users blocked by " + user, blocks.getOrDefault(user, Map.of()));
+  }
+
+  /** Blocks in either direction apply to any read with a viewer, and mutes to a home feed. */
+  Screen screen(Read read, long other) {
+    if (read.viewer < 0 || (mutes.isEmpty() && blocks.isEmpty())) {
+      return Screen.NONE;
+    }
+    return new Screen(
+        List.of(
+            eventsOf(blocks, read.viewer, other),
+            eventsOf(blocks, other, read.viewer),
+            read.isHome ? eventsOf(mutes, read.viewer, other) : List.of()));
+  }
+
+  private static List<Fate> eventsOf(Map<Long, Map<Long, List<Fate>>> index, long actor, long user) {
+    return index.getOrDefault(actor, Map.of()).getOrDefault(user, List.of());
   }
 
   /** In the order of {@link #possible}. */

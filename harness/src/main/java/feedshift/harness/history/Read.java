@@ -28,12 +28,16 @@ final class Read {
 
   record Follows(long other, boolean follows) implements Fact {}
 
-  /** A page of likers, followers or followed users. An item's id is its user. */
+  /** A page of likers, or of followers, or of followed, muted or blocked users. An item's id is its user. */
   record Listing(String name, long post, List<Place> items) implements Fact {}
 
   record Totals(Map<CounterKey, Long> values) implements Fact {}
 
-  private static final List<String> LISTS = List.of("likers", "followers", "following");
+  private static final List<String> LISTS = List.of("likers", "followers", "following", "mutes", "blocks");
+
+  /** The viewer of these is the user in the path. */
+  private static final List<String> OWN_LISTS = List.of("following", "mutes", "blocks");
+
   private static final Map<String, List<String>> TOTALS =
       new TreeMap<>(
           Map.of(
@@ -103,7 +107,7 @@ final class Read {
     isRestaurant = parts.getFirst().equals("restaurants");
     isHome = isPage && !isRestaurant && parts.getLast().equals("feed");
     viewer =
-        isHome || isFollows || parts.contains("following")
+        isHome || isFollows || OWN_LISTS.contains(parts.getLast())
             ? owner
             : Long.parseLong(query.getOrDefault("viewer", "-1"));
     limit = query.containsKey("limit") ? Integer.parseInt(query.get("limit")) : DEFAULT_LIMIT;

@@ -52,7 +52,7 @@ final class RefreshCheck {
 
   /**
    * Whether a 410 is due. A refresh's first page may get one if its feed outgrew a {@code top}
-   * while a data center was behind, and a later page if the reader may have unfollowed someone
+   * while a data center was behind, and a later page if the reader may have unfollowed, muted or blocked someone, or been blocked,
    * since the first.
    */
   boolean mayBeToldToReload(Exchange refusal) {
@@ -71,16 +71,22 @@ final class RefreshCheck {
     Exchange first = chain.first.exchange;
     // If a loss has voided the real first page, that was a later one, in either data center.
     boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
-    return chain.origin.isHome
-        && World.USERS.stream()
-            .flatMap(user -> ledger.follows(chain.origin.owner, user).stream())
+    return World.USERS.stream()
+            .flatMap(user -> removals(chain.origin, user))
             .anyMatch(fate ->
-                fate.event.type() == Event.Type.UNFOLLOW
-                    && fate.firstOffered() <= refusal.end()
+                    fate.firstOffered() <= refusal.end()
                     && (isFirstKnown
                             ? fate.visible(first.dc())
                             : Math.max(fate.visible(0), fate.visible(1)))
                         >= first.start());
+  }
+
+  /** The events that take a user's posts out of a page's feed. */
+  private Stream<Fate> removals(Read page, long user) {
+    return Stream.concat(
+        ledger.follows(page.owner, user).stream()
+            .filter(fate -> page.isHome && !fate.event.type().isOn()),
+        ledger.screen(page, user).events().stream().filter(fate -> fate.event.type().isOn()));
   }
 
   /**
@@ -214,8 +220,11 @@ final class RefreshCheck {
 
     /** A post that arrives between two pages may wait for the next refresh. */
     private boolean wasInFirstPagesState(Fate post, Read page) {
-      return Stream.concat(
-              ledger.versions(post.event.identity()).stream(), follows(origin, post).stream())
+      return Stream.of(
+              ledger.versions(post.event.identity()),
+              follows(origin, post),
+              ledger.screen(origin, post.event.actor()).events())
+          .flatMap(List::stream)
           .allMatch(fate ->
               fate.firstOffered() > page.exchange.end()
                   || fate.visible(first.exchange.dc()) < first.exchange.start());

@@ -75,10 +75,13 @@ final class Refreshes {
   private Screen open() {
     long user = World.USERS.get(random.nextInt(World.USERS.size()));
     long restaurant = World.RESTAURANTS.get(random.nextInt(World.RESTAURANTS.size()));
+    // Every other screen is of someone who may be in a block with the feed's authors.
+    boolean isOfOther = chains % 2 == 1;
+    long other = World.USERS.get((int) (chains % World.USERS.size()));
     String feed =
         switch (random.nextInt(4)) {
-          case 0 -> "/v1/users/" + user + "/posts?viewer=" + user + "&";
-          case 1 -> "/v1/restaurants/" + restaurant + "/feed?";
+          case 0 -> "/v1/users/" + user + "/posts?viewer=" + (isOfOther ? other : user) + "&";
+          case 1 -> "/v1/restaurants/" + restaurant + "/feed?" + (isOfOther ? "viewer=" + user + "&" : "");
           default -> "/v1/users/" + user + "/feed?";
         };
     int limit = random.nextInt(4) == 0 ? 50 : 1 + random.nextInt(2);

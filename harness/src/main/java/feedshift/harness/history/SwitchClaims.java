@@ -1,18 +1,19 @@
 package feedshift.harness.history;
 
+import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * The model of who likes one post, or follows or is followed by one user.
+ * The model of who likes one post, or follows one user, or is followed, muted or blocked by one.
  *
  * @param byUser each user's events on the subject, highest first
  */
 record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
   private static boolean isOn(Event event) {
-    return event.type() == Event.Type.LIKE || event.type() == Event.Type.FOLLOW;
+    return event.type().isOn();
   }
 
   Claim has(long user, boolean isOn) {
@@ -41,30 +42,32 @@ record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
   }
 
   /** Takes a page's items, each as a place whose id is the user. They lie below {@code top}. */
-  List<Claim> list(List<Place> items, Place top, boolean hasNext) {
+  List<Claim> list(List<Place> items, Place top, boolean hasNext, LongFunction<Screen> screens) {
     List<Claim> claims = new ArrayList<>();
     for (Place item : items) {
       List<Fate> events = byUser.getOrDefault(item.id(), List.of());
+      Screen screen = screens.apply(item.id());
       claims.add(
           new Claim(
               Promise.RIGHT_ENTRIES,
               () -> "lists user %d at %d".formatted(item.id(), item.time()),
-              events,
+              Claims.join(events, screen.events()),
               state ->
-                  state.maybeFirstIs(
+                  screen.mayPass(state) && state.maybeFirstIs(
                       events, event -> isOn(event) && event.time() == item.time(), false)));
     }
     Place last = items.isEmpty() ? top : items.getLast();
     Predicate<Place> isCovered = place -> top.isAbove(place) && (!hasNext || place.isAbove(last));
     byUser.forEach((user, events) -> {
       if (items.stream().noneMatch(item -> item.id() == user)) {
+        Screen screen = screens.apply(user);
         claims.add(
             new Claim(
                 Promise.RIGHT_ENTRIES,
                 () -> "leaves out user " + user,
-                events,
+                Claims.join(events, screen.events()),
                 state ->
-                    state.maybeFirstIs(
+                    screen.mayOmit(state) || state.maybeFirstIs(
                         events,
                         event -> !isOn(event) || !isCovered.test(placeOf(user, event.time())),
                         true)));
@@ -76,15 +79,15 @@ record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
               Promise.FULL_PAGES,
               () -> "has a next cursor at the list's end",
               List.of(),
-              state -> maybeAnyBelow(last, state)));
+              state -> maybeAnyBelow(last, screens, state)));
     }
     return claims;
   }
 
-  private boolean maybeAnyBelow(Place last, Presence.Known state) {
+  private boolean maybeAnyBelow(Place last, LongFunction<Screen> screens, Presence.Known state) {
     return byUser.entrySet().stream()
         .anyMatch(user ->
-            state.maybeFirstIs(
+            screens.apply(user.getKey()).mayPass(state) && state.maybeFirstIs(
                 user.getValue(),
                 event -> isOn(event) && last.isAbove(placeOf(user.getKey(), event.time())),
                 false));

@@ -60,6 +60,11 @@ public final class Traffic {
     readsViews = true;
   }
 
+  /** Adds mutes and blocks, which need a cluster of release 0.11.0, and the reads that show them. */
+  public void sendRestrictions() {
+    world.addRestrictions();
+  }
+
   /** About three calls in ten are writes. */
   public Call next() {
     return sent(choose());
@@ -88,7 +93,7 @@ public final class Traffic {
 
   /** To run once every write is answered, no fault is left and ten more seconds have passed. */
   public FinalReads finalReads() {
-    return new FinalReads(world.posts(), readsViews);
+    return new FinalReads(world.posts(), readsViews, world.hasRestrictions());
   }
 
   public void answered(Exchange exchange) {
@@ -199,6 +204,23 @@ public final class Traffic {
 
   /** A read that is likely to show an event. {@code viewer} is -1 for none. */
   private String readOf(Event event, long viewer) {
+    return event.type().isRestriction() ? readOfRestriction(event, viewer) : readShowing(event, viewer);
+  }
+
+  /** One of its two users reads their own feed or list, or something that the other has done. */
+  private String readOfRestriction(Event event, long named) {
+    long viewer = named >= 0 ? named : oneIn(2) ? event.actor() : event.target();
+    String limit = "?limit=" + (1 + random.nextInt(6));
+    return switch (random.nextInt(6)) {
+      case 0 -> "/v1/users/" + viewer + "/feed" + limit;
+      case 1 -> "/v1/users/" + viewer + (oneIn(2) ? "/mutes" : "/blocks") + limit;
+      default ->
+          readShowing(
+              world.pastEventOf(viewer == event.target() ? event.actor() : event.target()), viewer);
+    };
+  }
+
+  private String readShowing(Event event, long viewer) {
     if (readsViews && oneIn(3)) {
       String path = ViewReads.readOf(event, random);
       return viewer < 0 ? path : with(path, "viewer=" + viewer);

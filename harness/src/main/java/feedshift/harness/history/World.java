@@ -1,5 +1,6 @@
 package feedshift.harness.history;
 
+import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +45,9 @@ final class World {
           Event.Type.FOLLOW,
           Event.Type.UNFOLLOW);
 
+  private static final List<Event.Type> RESTRICTIONS =
+      Arrays.stream(Event.Type.values()).filter(Event.Type::isRestriction).toList();
+
   private final SplittableRandom random;
   private final LongSupplier unixMillis;
   private final Map<Long, Integer> eventCounts = new HashMap<>();
@@ -56,6 +60,11 @@ final class World {
 
   private final Map<Identity, Long> restaurants = new HashMap<>();
 
+
+  /** For each user, the other user of each follow, mute or block that involves them. */
+  private final Map<Long, List<Long>> named = new HashMap<>();
+
+  private boolean restricts;
   private int texts;
   private boolean hasSpell;
 
@@ -73,8 +82,33 @@ final class World {
     return IntStream.range(0, count).mapToObj(World::id).toList();
   }
 
+  /** From now on some events are mutes and blocks, or their ends. */
+  void addRestrictions() {
+    restricts = true;
+  }
+
+  boolean hasRestrictions() {
+    return restricts;
+  }
+
+  /** Mostly someone with whom the user has a past, so that a pair's switches meet. */
+  long acquaintanceOf(long user) {
+    List<Long> known = named.get(user);
+    return known == null || random.nextInt(4) == 0 ? otherThan(user, USERS) : mostlyRecent(known);
+  }
+
+  /** A recent event of a user other than a restriction, or else any. */
+  Event pastEventOf(long user) {
+    return events.reversed().stream()
+        .limit(10L * RECENT)
+        .filter(event -> event.actor() == user && !event.type().isRestriction())
+        .skip(random.nextInt(3))
+        .findFirst()
+        .orElseGet(this::pastEvent);
+  }
+
   Event newEvent(long actor) {
-    Event.Type type = any(MIX);
+    Event.Type type = restricts && random.nextInt(8) == 0 ? any(RESTRICTIONS) : any(MIX);
     Event event =
         switch (type) {
           case REVIEW, PHOTO, CHECKIN -> newPost(actor, type);
@@ -82,7 +116,13 @@ final class World {
           case EDIT, DELETE -> about(actor, type, postOf(actor));
           case FOLLOW, UNFOLLOW ->
               new Event(actor, nextId(actor), time(), type, otherThan(actor, USERS), 0, 0, "", "");
+          case MUTE, UNMUTE, BLOCK, UNBLOCK ->
+              new Event(actor, nextId(actor), time(), type, acquaintanceOf(actor), 0, 0, "", "");
         };
+    if (type.namesUser()) {
+      named.computeIfAbsent(actor, _ -> new ArrayList<>()).add(event.target());
+      named.computeIfAbsent(event.target(), _ -> new ArrayList<>()).add(actor);
+    }
     events.add(event);
     if (type.isPost()) {
       restaurants.put(event.identity(), event.target());

@@ -1,5 +1,6 @@
 package feedshift.views.changes;
 
+import feedshift.runtime.ByteWriter;
 import feedshift.core.event.Counters;
 import feedshift.runtime.ByteReader;
 import java.util.Arrays;
@@ -28,6 +29,8 @@ public record Slice(byte[] bytes, int offset, int length) {
     }
   }
 
+  private static final int SECTIONS = Section.values().length;
+
   public Slice(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }
@@ -46,5 +49,20 @@ public record Slice(byte[] bytes, int offset, int length) {
     }
     int size = in.getInt();
     return in.wrap(bytes, in.skip(size), size);
+  }
+
+  /** What follows the sections, which is nothing unless the range has mutes or blocks. */
+  ByteReader readRestrictions() {
+    ByteReader in = new ByteReader(bytes, offset, length);
+    for (int section = 0; section < SECTIONS && length > 0; section++) {
+      in.skip(in.getInt());
+    }
+    return in;
+  }
+
+  /** A writer that stands after a slice's sections, which an empty slice leaves out. */
+  static ByteWriter withAllSections(byte[] slice) {
+    byte[] sections = slice.length == 0 ? new byte[Integer.BYTES * SECTIONS] : slice;
+    return new ByteWriter().put(sections, 0, sections.length);
   }
 }

@@ -1,5 +1,6 @@
 package feedshift.views.feeds;
 
+import feedshift.views.changes.RestrictionChange;
 import feedshift.core.config.Sharding;
 import feedshift.runtime.ByteReader;
 import feedshift.views.changes.FollowChange;
@@ -21,6 +22,9 @@ public final class FeedChanges implements AutoCloseable {
   public void add(Slice slice) {
     ByteReader section = slice.read(Slice.Section.FOLLOWS);
     for (FollowChange change = new FollowChange(); change.next(section); followEvents++) {
+      FollowBatch.sortInto(follows, change);
+    }
+    for (RestrictionChange change = new RestrictionChange(slice); change.next(); followEvents++) {
       FollowBatch.sortInto(follows, change);
     }
     restaurants.add(slice.read(Slice.Section.RESTAURANT_POSTS));

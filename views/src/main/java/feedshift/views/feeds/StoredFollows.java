@@ -3,6 +3,8 @@ package feedshift.views.feeds;
 import static feedshift.views.feeds.FeedTables.FOLLOWS;
 
 import feedshift.core.event.FollowState;
+import feedshift.core.event.Restrictions;
+import feedshift.core.feed.FeedKey;
 import feedshift.engine.CellSink;
 import feedshift.engine.Outlines;
 import feedshift.engine.Snapshot;
@@ -22,7 +24,7 @@ public final class StoredFollows {
     /** The stamp of the event that the pair is about to meet, or {@link #NO_EVENT}. */
     long stampToMeet(long follower);
 
-    /** Takes a pair that meets no event, and follows. */
+    /** Takes a pair that meets no event, and delivers. */
     void keep(long follower);
 
     /** Takes a cell that compares with that event as the pair's own cell does. */
@@ -50,9 +52,18 @@ public final class StoredFollows {
     outlines = snapshot.outlines(FOLLOWS, StoredFollows::gistOf);
   }
 
-  /** A cell's coarse time, over the lowest bit of its stamp. */
+  /**
+   * A cell's coarse time, over a bit that is 0 if it delivers. A cell with {@link Restrictions} has the
+   * last time, so any event that meets it reads it whole.
+   */
   public static int gistOf(ByteReader cell) {
     long stamp = cell.getVarLong();
+    if (cell.remaining() > Long.BYTES) {
+      cell.skip(Long.BYTES);
+      stamp =
+          FollowState.stamp(
+              FeedKey.END_OF_TIME, FollowState.follows(stamp) && !new Restrictions().read(cell).isAnyOn());
+    }
     return (int) (coarseTime(stamp) << 1 | (stamp & 1));
   }
 
@@ -92,8 +103,9 @@ public final class StoredFollows {
       long met = visitor.stampToMeet(follower);
       if (met != NO_EVENT) {
         visitor.meet(follower, cellOf(follower, stored, met));
-      } else if (FollowState.follows(
-          stored == NO_EVENT ? wholeCell(follower).getVarLong() : stored)) {
+      } else if (stored == NO_EVENT
+          ? Restrictions.delivers(wholeCell(follower))
+          : FollowState.follows(stored)) {
         visitor.keep(follower);
       }
     }
@@ -103,7 +115,7 @@ public final class StoredFollows {
     return (_, follower, value, offset, length) -> {
       if (visitor.stampToMeet(follower) != NO_EVENT) {
         visitor.meet(follower, cell.wrap(value, offset, length));
-      } else if (FollowState.follows(cell.wrap(value, offset, length).getVarLong())) {
+      } else if (Restrictions.delivers(cell.wrap(value, offset, length))) {
         visitor.keep(follower);
       }
     };

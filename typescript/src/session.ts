@@ -168,6 +168,16 @@ export class Session {
     return this.users(`/v1/users/${digits(user)}/following`, options);
   }
 
+  /** The users whom a user has muted, with that user's own writes. */
+  mutes(user: Id, options?: PageOptions): Users {
+    return this.users(`/v1/users/${digits(user)}/mutes`, options);
+  }
+
+  /** The same for those whom the user has blocked. */
+  blocks(user: Id, options?: PageOptions): Users {
+    return this.users(`/v1/users/${digits(user)}/blocks`, options);
+  }
+
   async totals(subjects: { users?: readonly Id[]; restaurants?: readonly Id[] }): Promise<Totals> {
     const query = { users: joined(subjects.users), restaurants: joined(subjects.restaurants) };
     return (await this.read("/v1/totals", query)).expect();

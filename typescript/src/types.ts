@@ -13,7 +13,7 @@ export type Event = { id: Id; actor: Id; time: Date | number | string } & (
   | { type: "checkin"; restaurant: Id; text?: string }
   | { type: "like" | "unlike" | "delete"; post: PostId }
   | { type: "edit"; post: PostId; text: string }
-  | { type: "follow" | "unfollow"; user: Id }
+  | { type: "follow" | "unfollow" | "mute" | "unmute" | "block" | "unblock"; user: Id }
 );
 
 export interface Receipt {

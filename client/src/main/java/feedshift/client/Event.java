@@ -85,6 +85,24 @@ public final class Event {
       return new Event(fields("unfollow").put("user", user));
     }
 
+    /** Keeps a user's posts out of the actor's home feed. */
+    public Event mute(long user) {
+      return new Event(fields("mute").put("user", user));
+    }
+
+    public Event unmute(long user) {
+      return new Event(fields("unmute").put("user", user));
+    }
+
+    /** Keeps each of the two users out of every page and list that the other reads as its viewer. */
+    public Event block(long user) {
+      return new Event(fields("block").put("user", user));
+    }
+
+    public Event unblock(long user) {
+      return new Event(fields("unblock").put("user", user));
+    }
+
     private ObjectNode about(String type, PostId post) {
       ObjectNode fields = fields(type);
       fields.putObject("post").put("author", post.author()).put("id", post.id());

@@ -158,6 +158,16 @@ public final class Session {
     return new Users(this, "/v1/users/" + user + "/following", PAGE_SIZE);
   }
 
+  /** The users whom a user has muted, with that user's own writes. */
+  public Users mutes(long user) {
+    return new Users(this, "/v1/users/" + user + "/mutes", PAGE_SIZE);
+  }
+
+  /** The same for those whom the user has blocked. */
+  public Users blocks(long user) {
+    return new Users(this, "/v1/users/" + user + "/blocks", PAGE_SIZE);
+  }
+
   /** The totals of up to 500 subjects in all. It needs the view graph. */
   public Totals totals(Collection<Long> users, Collection<Long> restaurants) {
     return read("/v1/totals", "users=" + joined(users) + "&restaurants=" + joined(restaurants))

@@ -33,6 +33,9 @@ record Extremes(int posts, int factor) {
   /** A user with many followers, and a restaurant with a review by each of them. */
   static final long POPULAR = 7;
 
+  /** Has muted every admirer, and blocked all but the first, who is the last in each list. */
+  static final long RECLUSE = 8;
+
   static final long FIRST_ADMIRER = 100;
   static final int ADMIRERS_RATING = 4;
   static final int FEW_POSTS = 200;
@@ -62,6 +65,16 @@ record Extremes(int posts, int factor) {
             event(user, 1, EPOCH, "follow", "\"user\":" + POPULAR)
                 + event(user, 2, EPOCH, "review", review)
                 + event(user, 3, EPOCH, "like", "\"post\":{\"author\":" + TIED + ",\"id\":1}"))
+        .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
+        .map(lines -> String.join("", lines));
+  }
+
+  /** Request bodies with the recluse's mutes and blocks. */
+  Stream<String> restrictions() {
+    return LongStream.range(FIRST_ADMIRER, FIRST_ADMIRER + admirers())
+        .mapToObj(user ->
+            event(RECLUSE, 2 * user, EPOCH, "mute", "\"user\":" + user)
+                + event(RECLUSE, 2 * user + 1, EPOCH, user == FIRST_ADMIRER ? "unblock" : "block", "\"user\":" + user))
         .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }

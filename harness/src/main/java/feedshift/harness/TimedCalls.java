@@ -1,5 +1,7 @@
 package feedshift.harness;
 
+import static feedshift.harness.Extremes.FIRST_ADMIRER;
+import static feedshift.harness.Extremes.RECLUSE;
 import static feedshift.harness.Extremes.EPOCH;
 import static feedshift.harness.Extremes.FAN;
 import static feedshift.harness.Extremes.FEW_POSTS;
@@ -62,6 +64,10 @@ final class TimedCalls {
     change("follow", QUIET);
   }
 
+  void loadRestrictions() {
+    data.restrictions().forEachOrdered(this::save);
+  }
+
   /** Reads the whole of the large feed, since only that gives a cursor to its end. */
   void walkLargeFeed() {
     changeAndRead("follow", PROLIFIC);
@@ -118,6 +124,38 @@ final class TimedCalls {
     timeGet(store + "one long post", wordy + "/7", entry -> data.checkEntry(entry, WORDY, 7));
     timeCounters(store);
     timeRefreshRatingAndFollow(store);
+    timeRestrictions(store);
+  }
+
+  private void timeRestrictions(String store) {
+    changeAndRead("follow", PROLIFIC);
+    for (String type : List.of("mute", "unmute", "block", "unblock")) {
+      timings.once(
+          store + type + " the large author, until read", () -> changeAndRead(type, PROLIFIC));
+    }
+    changeAndRead("unfollow", PROLIFIC);
+    String large = "/v1/restaurants/" + PROLIFIC + "/feed?viewer=";
+    timePage(store + "page for a viewer with no blocks", large + FAN, PROLIFIC, data.posts(), PAGE);
+    timePage(store + "page for the recluse", large + RECLUSE, PROLIFIC, data.posts(), PAGE);
+    timeGet(
+        store + "one post for the recluse",
+        "/v1/users/" + PROLIFIC + "/posts/7?viewer=" + RECLUSE,
+        entry -> data.checkEntry(entry, PROLIFIC, 7));
+    timeGet(
+        store + "the recluse's blocks",
+        "/v1/users/" + RECLUSE + "/blocks",
+        page -> {
+          expect(page.path("items").size(), PAGE, "blocks");
+          expect(page.at("/items/0/user").asLong(-1), FIRST_ADMIRER + data.admirers() - 1, "the first item");
+        });
+    timeGet(
+        store + "the recluse's mutes, past all blocked users",
+        "/v1/users/" + RECLUSE + "/mutes",
+        page -> expect(page.at("/items/0/user").asLong(-1), FIRST_ADMIRER, "the only item"));
+    timeGet(
+        store + "the recluse's page, past all blocked users",
+        "/v1/restaurants/" + Extremes.POPULAR + "/feed?viewer=" + RECLUSE,
+        page -> expect(page.at("/entries/0/author").asLong(-1), FIRST_ADMIRER, "the only author"));
   }
 
   private void timeRefreshRatingAndFollow(String store) {
@@ -138,7 +176,7 @@ final class TimedCalls {
               (long) Extremes.ADMIRERS_RATING * data.admirers(),
               "stars");
         });
-    long lastAdmirer = Extremes.FIRST_ADMIRER + data.admirers() - 1;
+    long lastAdmirer = FIRST_ADMIRER + data.admirers() - 1;
     timeGet(
         store + "whether one follows the popular user",
         "/v1/users/" + lastAdmirer + "/follows/" + Extremes.POPULAR,
@@ -147,7 +185,7 @@ final class TimedCalls {
 
   /** All admirers came in the same millisecond, so only their ids order them. */
   void timeViews(String store) {
-    long last = Extremes.FIRST_ADMIRER + data.admirers() - 1;
+    long last = FIRST_ADMIRER + data.admirers() - 1;
     Consumer<JsonNode> newestAdmirers =
         page -> {
           expect(page.path("items").size(), PAGE, "items");
@@ -312,7 +350,7 @@ final class TimedCalls {
   /** A reader sees their own follow, so the very next page has to show it. */
   private void changeAndRead(String type, long author) {
     change(type, author);
-    long first = type.equals("follow") ? author : QUIET;
+    long first = List.of("follow", "unmute", "unblock").contains(type) ? author : QUIET;
     data.checkPage(get(HOME).json(), first, data.postsOf(first), PAGE);
   }
 

@@ -40,6 +40,12 @@ final class TimedOperations {
           calls.load();
           admin.awaitVisible(calls.savedEvents());
         });
+    timings.once(
+        "load the recluse's mutes and blocks",
+        () -> {
+          calls.loadRestrictions();
+          admin.awaitVisible(calls.savedEvents());
+        });
     calls.walkLargeFeed();
     calls.timeStream();
     calls.timeWritesAndStatus();

@@ -117,6 +117,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 
 | entry | decision |
 | --- | --- |
+| [mutes-and-blocks](mutes-and-blocks.md) | the fan-out takes a mute for an unfollow, and a filter in every shard spares other viewers a call |
 | [streams](streams.md) | a position in the stream is a session, and watchers of counters share ordinary reads |
 | [overload](overload.md) | budgets in bytes and time, and refusals that are paced |
 | [flow-control](flow-control.md) | one price list for the stores' time |

@@ -30,3 +30,12 @@ for await (const { restaurants } of session.watchCounters({ restaurants: [99] })
   }
   await session.save({ actor: 99, id: 1, time, type: "checkin", restaurant: 99 });
 }
+await session.saveAll([
+  { actor: 2, id: 4, time, type: "mute", user: 3 },
+  { actor: 2, id: 5, time, type: "block", user: 1 },
+]);
+for (const list of [session.mutes(2), session.blocks(2)]) {
+  for await (const { user } of list) {
+    console.log(`restricted ${user}`);
+  }
+}

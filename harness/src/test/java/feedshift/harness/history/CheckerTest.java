@@ -190,6 +190,28 @@ class CheckerTest {
   }
 
   @Test
+  void anOwnMuteIgnored() {
+    save(EAST, P, FOLLOW);
+    save(EAST, new Event(2, 4, 500, Event.Type.MUTE, 1, 0, 0, "", ""));
+    read(EAST, POSTS + "?viewer=2", P);
+    read(EAST, HOME, FOLLOW);
+    expect();
+    read(EAST, HOME, P, FOLLOW);
+    expect(OWN_WRITES);
+  }
+
+  @Test
+  void aBlockByTheAuthorIgnored() {
+    save(EAST, P, new Event(1, 4, 500, Event.Type.BLOCK, 2, 0, 0, "", ""));
+    pass(60);
+    read(EAST, POSTS + "?viewer=2");
+    read(EAST, POSTS + "?viewer=3", P);
+    expect();
+    read(EAST, POSTS + "?viewer=2", P);
+    expect(NEVER_BACKWARD, RIGHT_ENTRIES);
+  }
+
+  @Test
   void aViewerMaySeeOwnWritesFirst() {
     save(EAST, P);
     read(EAST, POSTS + "?viewer=1", P);

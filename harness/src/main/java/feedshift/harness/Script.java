@@ -38,6 +38,7 @@ final class Script {
   private Usage usage;
   private int second;
   private long entries;
+  private double listCopies;
   private @Nullable Growth growth;
   private double moveS = Double.NaN;
   private double wholeS = Double.NaN;
@@ -74,6 +75,7 @@ final class Script {
 
   Outcome outcome() {
     ObjectNode more = Json.MAPPER.createObjectNode();
+    more.put("list_copies", listCopies);
     more.putPOJO("lost_nodes", nodes.lost()).set("per_node", nodes.byRoles());
     if (!heavySenders.figures().isEmpty()) {
       more.set("heavy_senders", heavySenders.figures());
@@ -135,6 +137,7 @@ final class Script {
   }
 
   private void move() {
+    listCopies = mover.listCopies(rig.cluster());
     moveBegan = System.nanoTime();
     moveS = mover.move(plan.throttle());
     wholeS = mover.hasTrailingCopies() ? Double.NaN : moveS;

@@ -123,6 +123,10 @@ final class BlockScreen {
 
   /** Asks about an answer's users. The task that it gives is to run when the gather has ended. */
   Runnable besideGather(Screened answer, Runnable onScreened) {
+    long[] users = answer.usersToScreen();
+    if (!(answer instanceof UsersAnswer) && Arrays.stream(users).allMatch(id -> id == read.viewer)) {
+      return onScreened;
+    }
     Runnable both =
         new Countdown(
             2,
@@ -134,7 +138,7 @@ final class BlockScreen {
               }
             });
     blockedAmong(
-        answer.usersToScreen(),
+        users,
         blocked -> {
           answer.omit(blocked);
           both.run();

@@ -208,7 +208,7 @@ class CheckerTest {
     read(EAST, POSTS + "?viewer=3", P);
     expect();
     read(EAST, POSTS + "?viewer=2", P);
-    expect(NEVER_BACKWARD, RIGHT_ENTRIES);
+    expect(FRESH_AT_HOME);
   }
 
   @Test

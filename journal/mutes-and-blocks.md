@@ -53,6 +53,8 @@ A refresh notices an unfollow between two pages by the reader's counter. Mutes h
 An old store refuses an unknown call as not ready, which would count against it. A gateway that skipped the call until it knew the cluster version could show a blocked post, since another gateway may hear of the version a second sooner.
 So until then it asks for one entry of the viewer's home feed. Any release answers that, and only a new one can say that the viewer has restrictions.
 
+A gateway that has just started on an empty disk knows no version. It first answered 501, which apps take as final, in a cluster that was not in any upgrade. A random run with a joining data center found that, and it now answers 503 until control has spoken.
+
 Digests have a fixed number of buckets for each table, and old and new nodes compare them. The new tables therefore add to the buckets of `follows`.
 
 ## Room for more types

@@ -89,7 +89,7 @@ public final class CounterWatchers {
   /** Keeps the exchange's answer open if its read succeeds. */
   public void watch(
       Exchange exchange, Query.Counts counts, @Nullable View view, BooleanSupplier hasToken) {
-    UpgradeGate.require(node.layout(), ClusterVersion.V0_11_0, "watching counters");
+    UpgradeGate.require(node, ClusterVersion.V0_11_0, "watching counters");
     BooleanSupplier isAbandoned = exchange.request().isAbandoned();
     BooleanSupplier isWanted = () -> hasToken.getAsBoolean() && !isAbandoned.getAsBoolean();
     Watcher watcher = new Watcher(host, counts, view, exchange.session(), isWanted);

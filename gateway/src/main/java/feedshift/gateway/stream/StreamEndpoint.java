@@ -57,7 +57,7 @@ public final class StreamEndpoint {
 
   /** Answers the exchange or throws a {@link Problem}. A long wait may outlast the call's token. */
   public void read(Exchange exchange, Parameters parameters, BooleanSupplier hasToken) {
-    UpgradeGate.require(node.layout(), ClusterVersion.V0_11_0, "the stream");
+    UpgradeGate.require(node, ClusterVersion.V0_11_0, "the stream");
     exchange.requireValidSession();
     new StreamRead(this, exchange, StreamRequest.of(parameters), hasToken).start();
   }

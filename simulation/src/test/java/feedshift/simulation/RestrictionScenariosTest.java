@@ -1,5 +1,6 @@
 package feedshift.simulation;
 
+import feedshift.core.api.DcApi;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.simulation.Scenario.AUTHOR;
@@ -197,6 +198,15 @@ class RestrictionScenariosTest {
     assertThat(app.get(EAST, OF_READER + "/posts/1?" + AS_READER).status()).isEqualTo(404);
     assertThat(app.get(EAST, OF_AUTHOR + "/posts/1?" + AS_READER).status()).isEqualTo(200);
     assertThat(calls).doesNotContain(RestrictionsApi.READ.name());
+
+    // A gateway that has just started cannot tell an upgrade from a version that it has missed.
+    int unaware = app.gateway(EAST);
+    world.setLoss((from, _, method) -> from == unaware && method.equals(DcApi.STATE.name()));
+    cluster.kill(unaware);
+    cluster.start(unaware);
+    settle();
+    assertThat(cluster.call(unaware, App.write(events)).text()).contains("503", "cluster's version");
+    world.setLoss((_, _, _) -> false);
 
     cluster.kill(old);
     cluster.start(old);

@@ -32,7 +32,7 @@ class RestrictionsIT {
   void theyHoldAtOnceAndInARestoredCluster(Cluster cluster, @TempDir Path temp) throws IOException {
     Session session = sessionAt(cluster.east(), cluster.appToken());
     for (long author : List.of(muted, blocked, forgiven)) {
-      session.save(Event.of(author, 1, TIME).checkin(restaurant));
+      session.save(Event.of(author, 1, TIME).checkin(restaurant, "here"));
       session.save(Event.of(reader, newId(), TIME).follow(author));
     }
     session.save(

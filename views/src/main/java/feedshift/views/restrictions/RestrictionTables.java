@@ -13,9 +13,9 @@ public final class RestrictionTables {
       new Table(11, "restrictions", false, (Table.CellMerger) Restrictions::merge);
 
   /** In the form of a feed, with an entry for each muted user, who is its id. */
-  static final Table MUTE_LISTS = new Table(12, "mute_lists", true, FeedTables.HOME.merger());
+  static final Table MUTE_LISTS = FeedTables.feeds(12, "mute_lists");
 
-  static final Table BLOCK_LISTS = new Table(13, "block_lists", true, FeedTables.HOME.merger());
+  static final Table BLOCK_LISTS = FeedTables.feeds(13, "block_lists");
 
   /** At (reader, 0), the varints of {@code RestrictionsApi.Found}'s two counts. */
   static final Table COUNTS =

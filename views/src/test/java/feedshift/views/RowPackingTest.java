@@ -161,15 +161,18 @@ class RowPackingTest {
     startAnew(seed);
     LongUnaryOperator ids = anyIdsByTime();
     long span = 1L << random.nextInt(46);
+    double restricted = seed % 2 == 0 ? 0 : random.nextDouble();
     NavigableMap<Key, byte[]> cells = newCells();
     for (int rows = random.nextInt(1, 100); rows > 0; rows--) {
       long row = anyNumber();
       for (int left = 1 + random.nextInt(1 << random.nextInt(8)); left > 0; left--) {
         long time = anyTime(span);
         long stamp = FollowState.stamp(time, random.nextBoolean());
-        cells.put(
-            new Key(row, anyNumber()),
-            FollowState.write(stamp, ids.applyAsLong(time), new ByteWriter()).toArray());
+        ByteWriter cell = FollowState.write(stamp, ids.applyAsLong(time), new ByteWriter());
+        for (long kind = 1; kind <= 3 && random.nextDouble() < restricted; kind++) {
+          FollowState.write(kind << 50 | stamp, anyNumber(), cell);
+        }
+        cells.put(new Key(row, anyNumber()), cell.toArray());
       }
     }
 

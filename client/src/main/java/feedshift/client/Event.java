@@ -94,7 +94,9 @@ public final class Event {
       return new Event(fields("unmute").put("user", user));
     }
 
-    /** Keeps each of the two users out of every page and list that the other reads as its viewer. */
+    /**
+     * Keeps each of the two users out of every page and list that the other reads as its viewer.
+     */
     public Event block(long user) {
       return new Event(fields("block").put("user", user));
     }

@@ -74,7 +74,12 @@ record Extremes(int posts, int factor) {
     return LongStream.range(FIRST_ADMIRER, FIRST_ADMIRER + admirers())
         .mapToObj(user ->
             event(RECLUSE, 2 * user, EPOCH, "mute", "\"user\":" + user)
-                + event(RECLUSE, 2 * user + 1, EPOCH, user == FIRST_ADMIRER ? "unblock" : "block", "\"user\":" + user))
+                + event(
+                    RECLUSE,
+                    2 * user + 1,
+                    EPOCH,
+                    user == FIRST_ADMIRER ? "unblock" : "block",
+                    "\"user\":" + user))
         .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }

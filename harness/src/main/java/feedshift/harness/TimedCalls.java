@@ -1,13 +1,13 @@
 package feedshift.harness;
 
-import static feedshift.harness.Extremes.FIRST_ADMIRER;
-import static feedshift.harness.Extremes.RECLUSE;
 import static feedshift.harness.Extremes.EPOCH;
 import static feedshift.harness.Extremes.FAN;
 import static feedshift.harness.Extremes.FEW_POSTS;
+import static feedshift.harness.Extremes.FIRST_ADMIRER;
 import static feedshift.harness.Extremes.PROLIFIC;
 import static feedshift.harness.Extremes.QUIET;
 import static feedshift.harness.Extremes.READER;
+import static feedshift.harness.Extremes.RECLUSE;
 import static feedshift.harness.Extremes.TIED;
 import static feedshift.harness.Extremes.WORDY;
 import static feedshift.harness.Extremes.expect;
@@ -146,7 +146,10 @@ final class TimedCalls {
         "/v1/users/" + RECLUSE + "/blocks",
         page -> {
           expect(page.path("items").size(), PAGE, "blocks");
-          expect(page.at("/items/0/user").asLong(-1), FIRST_ADMIRER + data.admirers() - 1, "the first item");
+          expect(
+              page.at("/items/0/user").asLong(-1),
+              FIRST_ADMIRER + data.admirers() - 1,
+              "the first item");
         });
     timeGet(
         store + "the recluse's mutes, past all blocked users",

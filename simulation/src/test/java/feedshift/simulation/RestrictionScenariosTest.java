@@ -1,6 +1,5 @@
 package feedshift.simulation;
 
-import feedshift.core.api.DcApi;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.simulation.Scenario.AUTHOR;
@@ -10,6 +9,7 @@ import static feedshift.simulation.Scenario.READER;
 import static feedshift.simulation.Scenario.READERS_FEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.DcApi;
 import feedshift.core.api.RestrictionsApi;
 import feedshift.core.api.VersionApi;
 import feedshift.core.config.ClusterVersion;
@@ -53,7 +53,8 @@ class RestrictionScenariosTest {
 
     for (String feed : List.of(READERS_FEED, RESTAURANT, OF_AUTHOR + "/posts")) {
       assertThat(entries(EAST, feed + "?" + AS_READER)).hasSize(2);
-      assertThat(entries(EAST, feed + "?limit=1&newer_than=" + oldTop() + "&" + AS_READER)).hasSize(1);
+      assertThat(entries(EAST, feed + "?limit=1&newer_than=" + oldTop() + "&" + AS_READER))
+          .hasSize(1);
     }
     assertThat(calls).doesNotContain(RestrictionsApi.READ.name());
 
@@ -105,7 +106,8 @@ class RestrictionScenariosTest {
     int gateway = app.gateway(EAST);
     List<Integer> statuses = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
-      cluster.send(gateway, App.read(RESTAURANT + "?" + AS_READER), it -> statuses.add(it.status()));
+      cluster.send(
+          gateway, App.read(RESTAURANT + "?" + AS_READER), it -> statuses.add(it.status()));
     }
     world.runFor(Duration.ofMillis(60));
 
@@ -120,7 +122,8 @@ class RestrictionScenariosTest {
 
   @Test
   void aBlockedUsersPostIsNotFoundAtOnceAndOnBothSidesOfTheBlock() {
-    app.save(EAST, app.review(AUTHOR, 1, "a"), app.review(AUTHOR, 2, "b"), app.delete(AUTHOR, 3, 2));
+    app.save(
+        EAST, app.review(AUTHOR, 1, "a"), app.review(AUTHOR, 2, "b"), app.delete(AUTHOR, 3, 2));
     app.save(EAST, app.review(READER, 1, "c"), app.review(CROWD, 1, "d"));
     settle();
     String batch = "/v1/posts?ids=%d:1,%d:1,%d:1&viewer=".formatted(AUTHOR, READER, CROWD);
@@ -154,7 +157,12 @@ class RestrictionScenariosTest {
     for (Dc dc : Dc.values()) {
       assertThat(app.feed(dc, READERS_FEED)).isEmpty();
       assertThat(app.get(dc, OF_READER + "/follows/" + AUTHOR).text()).contains("true");
-      assertThat(app.get(dc, OF_READER + "/counters").json().valueStream().mapToLong(JsonNode::asLong).sum())
+      assertThat(
+              app.get(dc, OF_READER + "/counters")
+                  .json()
+                  .valueStream()
+                  .mapToLong(JsonNode::asLong)
+                  .sum())
           .isOne();
     }
     app.save(WEST, app.restrict("un" + type, READER, 3, AUTHOR));
@@ -191,7 +199,8 @@ class RestrictionScenariosTest {
     settle();
     List<String> calls = new ArrayList<>();
     world.setTap((_, _, method, _) -> calls.add(method));
-    List<String> events = List.of(app.review(READER, 1, "b"), app.restrict("block", READER, 2, AUTHOR));
+    List<String> events =
+        List.of(app.review(READER, 1, "b"), app.restrict("block", READER, 2, AUTHOR));
 
     assertThat(app.answer(EAST, App.write(events)).status()).isEqualTo(501);
     assertThat(app.get(EAST, OF_READER + "/blocks").status()).isEqualTo(501);
@@ -205,7 +214,8 @@ class RestrictionScenariosTest {
     cluster.kill(unaware);
     cluster.start(unaware);
     settle();
-    assertThat(cluster.call(unaware, App.write(events)).text()).contains("503", "cluster's version");
+    assertThat(cluster.call(unaware, App.write(events)).text())
+        .contains("503", "cluster's version");
     world.setLoss((_, _, _) -> false);
 
     cluster.kill(old);

@@ -46,7 +46,8 @@ class RestrictionsIT {
 
     check(session);
     for (String list : List.of("mutes", "blocks")) {
-      assertThat(cluster.east().read("/v1/users/" + reader + "/" + list).ok().get("items")).hasSize(1);
+      assertThat(cluster.east().read("/v1/users/" + reader + "/" + list).ok().get("items"))
+          .hasSize(1);
     }
     cluster.east().write(Events.event("block", reader).put("user", reader)).problem(400);
 
@@ -61,7 +62,9 @@ class RestrictionsIT {
 
   private void check(Session session) {
     assertThat(session.homeFeed(reader)).map(Entry::author).containsExactly(forgiven);
-    assertThat(session.restaurantFeed(restaurant)).map(Entry::author).containsExactly(forgiven, muted);
+    assertThat(session.restaurantFeed(restaurant))
+        .map(Entry::author)
+        .containsExactly(forgiven, muted);
     assertThat(session.post(new PostId(blocked, 1))).isEmpty();
     assertThat(session.mutes(reader)).map(Users.Item::user).containsExactly(muted);
     assertThat(session.blocks(reader)).map(Users.Item::user).containsExactly(blocked);

@@ -69,7 +69,9 @@ class TypeScriptClientIT {
               "1 follower",
               "streamed a checkin",
               "watched 0",
-              "watched 1", "restricted 3", "restricted 1");
+              "watched 1",
+              "restricted 3",
+              "restricted 1");
     }
   }
 

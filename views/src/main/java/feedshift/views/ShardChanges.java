@@ -1,11 +1,11 @@
 package feedshift.views;
 
-import feedshift.views.restrictions.RestrictionAdvance;
 import feedshift.core.config.Sharding;
 import feedshift.views.changes.Slice;
 import feedshift.views.counters.CounterAdvance;
 import feedshift.views.feeds.FeedChanges;
 import feedshift.views.posts.PostBodies;
+import feedshift.views.restrictions.RestrictionAdvance;
 import feedshift.views.sort.SecondThread;
 import feedshift.views.sort.Workspace;
 import org.jspecify.annotations.Nullable;

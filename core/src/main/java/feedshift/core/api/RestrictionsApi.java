@@ -1,9 +1,10 @@
 package feedshift.core.api;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import feedshift.core.event.Restrictions;
 import feedshift.runtime.Method;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The call by which a gateway reads one user's mutes and blocks, from the shard of their feed. */
 public final class RestrictionsApi {
   private RestrictionsApi() {}

@@ -31,7 +31,8 @@ public final class StoreApi {
    *
    * @param follows for a home feed, its owner's follows and unfollows that the cut lacks: for each
    *     followee the deciding one, in the order of their ids. Its mutes and blocks are among them
-   * @param viewer the user whom {@link FeedRow#mayBeRestricted} is to speak of, or {@link #NO_VIEWER}
+   * @param viewer the user whom {@link FeedRow#mayBeRestricted} is to speak of, or {@link
+   *     #NO_VIEWER}
    */
   public record FeedQuery(
       long cut,
@@ -89,10 +90,15 @@ public final class StoreApi {
    * @param references pairs of an author and a time. That author's posts of that time and older are
    *     in the feed too, and the caller merges them in with {@link #REFERENCES}
    * @param laterCuts the fingerprints of the cuts after the query's, up to {@code validThrough}.
-   * @param mayBeRestricted false if the query's viewer has never been on either side of a block, nor
-   *     for a home feed has muted anyone
+   * @param mayBeRestricted false if the query's viewer has never been on either side of a block,
+   *     nor for a home feed has muted anyone
    */
-  public record FeedRow(long validThrough, long[] entries, long[] references, long[] laterCuts, boolean mayBeRestricted) {
+  public record FeedRow(
+      long validThrough,
+      long[] entries,
+      long[] references,
+      long[] laterCuts,
+      boolean mayBeRestricted) {
     public FeedRow(long validThrough, long[] entries, long[] references) {
       this(validThrough, entries, references, new long[0], false);
     }

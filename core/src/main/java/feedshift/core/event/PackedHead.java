@@ -1,10 +1,10 @@
 package feedshift.core.event;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.Map;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * An event's ids, time, type and rating in fewer bytes, which makes room for what an {@link
@@ -49,7 +49,8 @@ final class PackedHead {
   /** Whether the head of a post or an edit fits in so many bytes. */
   static boolean fits(EventView event, int length) {
     long target = event.type().isPost() ? event.subject() : event.post();
-    return CODES.containsKey(event.type()) && (event.type().isPost() || event.subject() == event.actor())
+    return CODES.containsKey(event.type())
+        && (event.type().isPost() || event.subject() == event.actor())
         && widthOf(event.time()) <= TIME_BITS
         && bitsOfId(event.actor()) + bitsOfId(event.id()) + bitsOfId(target) + widthOf(event.time())
             <= bitsIn(length);
@@ -59,7 +60,10 @@ final class PackedHead {
   static void write(Event event, byte[] bytes, int offset, int length) {
     Arrays.fill(bytes, offset, offset + length, (byte) 0);
     bytes[offset + TYPE_AT] =
-        (byte) (MARK | Objects.requireNonNull(CODES.get(event.type())) << RATING_BITS | event.rating());
+        (byte)
+            (MARK
+                | Objects.requireNonNull(CODES.get(event.type())) << RATING_BITS
+                | event.rating());
     PackedHead head = new PackedHead(bytes, offset, length);
     head.putId(event.actor());
     head.putId(event.id());

@@ -1,8 +1,9 @@
 package feedshift.core.event;
 
-import org.jspecify.annotations.Nullable;
-import feedshift.runtime.ByteWriter;
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The three switches that keep another user's posts from one reader. Each is decided as a {@link
  * FollowState} is, with the event that turns it on in the place of an unfollow, so that one wins

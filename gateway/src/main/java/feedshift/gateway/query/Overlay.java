@@ -1,8 +1,5 @@
 package feedshift.gateway.query;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import feedshift.core.event.Restrictions;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.OwnWrite;
 import feedshift.core.api.LogApi.OwnWrites;
@@ -14,6 +11,7 @@ import feedshift.core.event.EventType;
 import feedshift.core.event.EventView;
 import feedshift.core.event.FollowState;
 import feedshift.core.event.PostState;
+import feedshift.core.event.Restrictions;
 import feedshift.core.feed.FeedEntries;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.FeedKind;
@@ -23,6 +21,8 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.SecretHash;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -1,8 +1,8 @@
 package feedshift.gateway.query;
 
 import feedshift.core.api.ViewApi;
-import feedshift.core.event.Restrictions;
 import feedshift.core.config.View;
+import feedshift.core.event.Restrictions;
 import feedshift.core.feed.FeedKind;
 import feedshift.gateway.http.Decimals;
 import feedshift.gateway.http.Problem;
@@ -100,7 +100,8 @@ public final class Parameters {
       session.include(cursor.session());
     }
     long viewer = viewer();
-    return new Query.Page(kind, subject, kind == FeedKind.HOME ? subject : viewer, paging, unbatched);
+    return new Query.Page(
+        kind, subject, kind == FeedKind.HOME ? subject : viewer, paging, unbatched);
   }
 
   private int limit() {

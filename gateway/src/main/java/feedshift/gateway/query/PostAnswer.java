@@ -1,11 +1,11 @@
 package feedshift.gateway.query;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import feedshift.core.event.Event;
 import feedshift.core.event.PostState;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Response;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
  * One post. Only its body names its restaurant, whose counters take a second gather at the same

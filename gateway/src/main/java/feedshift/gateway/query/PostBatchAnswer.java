@@ -1,10 +1,10 @@
 package feedshift.gateway.query;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import feedshift.core.event.Event;
 import feedshift.core.event.PostState;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Response;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
 /** Posts by their ids, from one cut. An unknown, deleted or blocked post is null. */

@@ -1,9 +1,10 @@
 package feedshift.gateway.query;
 
-import java.util.List;
-import feedshift.gateway.http.Response;
-import feedshift.gateway.http.JsonOut;
 import feedshift.core.api.ViewApi;
+import feedshift.gateway.http.JsonOut;
+import feedshift.gateway.http.Response;
+import java.util.List;
+
 /** A page of the users whom the viewer mutes, or blocks. Its items need no gather. */
 public final class RestrictedAnswer implements Answer {
   private final Values values = new Values(0, false);

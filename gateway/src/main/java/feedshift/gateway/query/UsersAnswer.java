@@ -1,7 +1,5 @@
 package feedshift.gateway.query;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import feedshift.core.api.StoreApi.OwnFollow;
 import feedshift.core.api.ViewApi.Item;
 import feedshift.core.event.FollowState;
@@ -10,12 +8,14 @@ import feedshift.gateway.http.Response;
 import feedshift.gateway.token.ListCursor;
 import feedshift.views.optional.Graph;
 import feedshift.views.optional.Switches;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A page of a {@link UserList}. Each of the viewer's own writes may add, move or remove an item.
@@ -92,7 +92,9 @@ public final class UsersAnswer implements Screened {
     for (Map.Entry<Long, OwnFollow> own : ownWrites.entrySet()) {
       ViewValues.Switch state = read.switchAt(cell++, owner, own.getValue());
       Item item = new Item(FollowState.time(state.shown()), own.getKey());
-      if (state.isOn() && !blocked.contains(item.user()) && (page.after() == null || item.compareTo(page.after()) > 0)) {
+      if (state.isOn()
+          && !blocked.contains(item.user())
+          && (page.after() == null || item.compareTo(page.after()) > 0)) {
         items.add(item);
       }
     }

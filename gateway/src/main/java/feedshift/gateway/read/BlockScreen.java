@@ -1,33 +1,34 @@
 package feedshift.gateway.read;
 
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import feedshift.runtime.SecretHash;
-import feedshift.core.config.ClusterVersion;
-import feedshift.core.event.Restrictions;
-import feedshift.gateway.routing.Countdown;
-import feedshift.gateway.query.ViewValues;
-import feedshift.gateway.query.RestrictedAnswer;
-import feedshift.gateway.query.UsersAnswer;
-import feedshift.gateway.query.Screened;
-import feedshift.core.feed.FeedEntries;
-import feedshift.core.feed.FeedKind;
-import feedshift.gateway.query.Query;
-import feedshift.gateway.query.Overlay;
 import feedshift.core.api.Cut;
-import feedshift.core.api.ViewApi.Item;
-import feedshift.core.api.RestrictionsApi.ListStretch;
-import feedshift.core.api.RestrictionsApi.Found;
 import feedshift.core.api.RestrictionsApi;
+import feedshift.core.api.RestrictionsApi.Found;
+import feedshift.core.api.RestrictionsApi.ListStretch;
+import feedshift.core.api.StoreApi;
 import feedshift.core.api.StoreApi.FeedRow;
 import feedshift.core.api.StoreApi.Stretch;
-import feedshift.core.api.StoreApi;
+import feedshift.core.api.ViewApi.Item;
+import feedshift.core.config.ClusterVersion;
+import feedshift.core.event.Restrictions;
+import feedshift.core.feed.FeedEntries;
+import feedshift.core.feed.FeedKind;
+import feedshift.gateway.query.Overlay;
+import feedshift.gateway.query.Query;
+import feedshift.gateway.query.RestrictedAnswer;
+import feedshift.gateway.query.Screened;
+import feedshift.gateway.query.UsersAnswer;
+import feedshift.gateway.query.ViewValues;
+import feedshift.gateway.routing.Countdown;
 import feedshift.runtime.Refused;
+import feedshift.runtime.SecretHash;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps everyone on either side of the viewer's blocks out of one read, at one cut. A page asks the
  * viewer's shard only if its own row says that the viewer may have a block. Other reads ask it
@@ -53,7 +54,13 @@ final class BlockScreen {
   private final Overlay overlay;
   private Found latest = Found.NOTHING;
 
-  BlockScreen(Read read, BooleanSupplier isOver, Cut cut, int turn, Overlay overlay, Consumer<Refused> onFailure) {
+  BlockScreen(
+      Read read,
+      BooleanSupplier isOver,
+      Cut cut,
+      int turn,
+      Overlay overlay,
+      Consumer<Refused> onFailure) {
     this.isOver = isOver;
     this.read = read;
     this.cut = cut;
@@ -124,7 +131,8 @@ final class BlockScreen {
   /** Asks about an answer's users. The task that it gives is to run when the gather has ended. */
   Runnable besideGather(Screened answer, Runnable onScreened) {
     long[] users = answer.usersToScreen();
-    if (!(answer instanceof UsersAnswer) && Arrays.stream(users).allMatch(id -> id == read.viewer)) {
+    if (!(answer instanceof UsersAnswer)
+        && Arrays.stream(users).allMatch(id -> id == read.viewer)) {
       return onScreened;
     }
     Runnable both =
@@ -199,19 +207,29 @@ final class BlockScreen {
   }
 
   private void ask(
-      long[] users, @Nullable ListStretch list, Consumer<Found> onFound, Consumer<Refused> onRefusal) {
+      long[] users,
+      @Nullable ListStretch list,
+      Consumer<Found> onFound,
+      Consumer<Refused> onRefusal) {
     int shard = cut.sharding(reads.node.layout()).feedsOf(read.viewer);
     int epoch = cut.epochs()[shard];
     var query =
         new RestrictionsApi.Query(
-            cut.number(), epoch, read.viewer, overlay.restrictions(), users, list, reads.identityOf(cut));
+            cut.number(),
+            epoch,
+            read.viewer,
+            overlay.restrictions(),
+            users,
+            list,
+            reads.identityOf(cut));
     Consumer<Found> note =
         found -> {
           read.times.waitedFor(ReadTimes.Stage.ROW);
           latest = found;
           onFound.accept(found);
         };
-    Runnable call = () -> reads.askStore(reads.restrictions, shard, cut, turn, query, note, onRefusal);
+    Runnable call =
+        () -> reads.askStore(reads.restrictions, shard, cut, turn, query, note, onRefusal);
     if (reads.node.layout().isAtLeast(ClusterVersion.V0_11_0) || !query.own().isEmpty()) {
       call.run();
       return;
@@ -220,7 +238,14 @@ final class BlockScreen {
     // sooner, and saved a block. Stores of any release answer this one, and only new ones say yes.
     var probe =
         new StoreApi.FeedQuery(
-            cut.number(), epoch, FeedKind.HOME, read.viewer, new Stretch(null, 1), List.of(), query.identity(), read.viewer);
+            cut.number(),
+            epoch,
+            FeedKind.HOME,
+            read.viewer,
+            new Stretch(null, 1),
+            List.of(),
+            query.identity(),
+            read.viewer);
     reads.askStore(
         reads.feeds,
         shard,

@@ -1,6 +1,7 @@
 package feedshift.gateway.read;
 
 import java.util.ArrayDeque;
+
 /**
  * One loop's reads that have to pass many blocked users. They hold no admission slot, and take
  * turns for each further stretch, so however many there are, they ask the stores one thing at a

@@ -1,11 +1,12 @@
 package feedshift.gateway.read;
 
-import java.util.function.ToLongFunction;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.List;
 import feedshift.core.api.StoreApi;
 import feedshift.runtime.Refused;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
 /**
  * Fills a stretch of a feed or a list with the items whose users are not blocked. Where too few are
  * left, it reads on in stretches that grow, so that pages stay full.

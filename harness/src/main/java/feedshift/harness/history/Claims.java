@@ -1,11 +1,11 @@
 package feedshift.harness.history;
 
-import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -123,7 +123,9 @@ final class Claims {
             state ->
                 status == 404
                     ? state.maybeAllOut(versions) || screen(post).mayOmit(state)
-                    : screen(post).mayPass(state) && state.maybeAnyIn(versions) && state.maybeAnyIn(ledger.deletes(post))));
+                    : screen(post).mayPass(state)
+                        && state.maybeAnyIn(versions)
+                        && state.maybeAnyIn(ledger.deletes(post))));
   }
 
   private void following(Read.Follows pair) {
@@ -314,7 +316,9 @@ final class Claims {
 
   /** The events that decide whether the answer holds a post. */
   private List<Fate> deciding(Identity post) {
-    return join(join(ledger.versions(post), ledger.deletes(post)), join(follows(post), screen(post).events()));
+    return join(
+        join(ledger.versions(post), ledger.deletes(post)),
+        join(follows(post), screen(post).events()));
   }
 
   static List<Fate> join(List<Fate> first, List<Fate> second) {

@@ -1,14 +1,14 @@
 package feedshift.harness.history;
 
-import java.util.stream.Stream;
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -145,7 +145,8 @@ final class Ledger {
             read.isHome ? eventsOf(mutes, read.viewer, other) : List.of()));
   }
 
-  private static List<Fate> eventsOf(Map<Long, Map<Long, List<Fate>>> index, long actor, long user) {
+  private static List<Fate> eventsOf(
+      Map<Long, Map<Long, List<Fate>>> index, long actor, long user) {
     return index.getOrDefault(actor, Map.of()).getOrDefault(user, List.of());
   }
 

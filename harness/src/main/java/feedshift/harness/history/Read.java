@@ -28,12 +28,16 @@ final class Read {
 
   record Follows(long other, boolean follows) implements Fact {}
 
-  /** A page of likers, or of followers, or of followed, muted or blocked users. An item's id is its user. */
+  /**
+   * A page of likers, or of followers, or of followed, muted or blocked users. An item's id is its
+   * user.
+   */
   record Listing(String name, long post, List<Place> items) implements Fact {}
 
   record Totals(Map<CounterKey, Long> values) implements Fact {}
 
-  private static final List<String> LISTS = List.of("likers", "followers", "following", "mutes", "blocks");
+  private static final List<String> LISTS =
+      List.of("likers", "followers", "following", "mutes", "blocks");
 
   /** The viewer of these is the user in the path. */
   private static final List<String> OWN_LISTS = List.of("following", "mutes", "blocks");

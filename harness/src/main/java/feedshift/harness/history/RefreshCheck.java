@@ -52,8 +52,8 @@ final class RefreshCheck {
 
   /**
    * Whether a 410 is due. A refresh's first page may get one if its feed outgrew a {@code top}
-   * while a data center was behind, and a later page if the reader may have unfollowed, muted or blocked someone, or been blocked,
-   * since the first.
+   * while a data center was behind, and a later page if the reader may have unfollowed, muted or
+   * blocked someone, or been blocked, since the first.
    */
   boolean mayBeToldToReload(Exchange refusal) {
     Call call = refusal.call();
@@ -72,13 +72,13 @@ final class RefreshCheck {
     // If a loss has voided the real first page, that was a later one, in either data center.
     boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
     return World.USERS.stream()
-            .flatMap(user -> removals(chain.origin, user))
-            .anyMatch(fate ->
-                    fate.firstOffered() <= refusal.end()
-                    && (isFirstKnown
-                            ? fate.visible(first.dc())
-                            : Math.max(fate.visible(0), fate.visible(1)))
-                        >= first.start());
+        .flatMap(user -> removals(chain.origin, user))
+        .anyMatch(fate ->
+            fate.firstOffered() <= refusal.end()
+                && (isFirstKnown
+                        ? fate.visible(first.dc())
+                        : Math.max(fate.visible(0), fate.visible(1)))
+                    >= first.start());
   }
 
   /** The events that take a user's posts out of a page's feed. */

@@ -81,7 +81,11 @@ final class Refreshes {
     String feed =
         switch (random.nextInt(4)) {
           case 0 -> "/v1/users/" + user + "/posts?viewer=" + (isOfOther ? other : user) + "&";
-          case 1 -> "/v1/restaurants/" + restaurant + "/feed?" + (isOfOther ? "viewer=" + user + "&" : "");
+          case 1 ->
+              "/v1/restaurants/"
+                  + restaurant
+                  + "/feed?"
+                  + (isOfOther ? "viewer=" + user + "&" : "");
           default -> "/v1/users/" + user + "/feed?";
         };
     int limit = random.nextInt(4) == 0 ? 50 : 1 + random.nextInt(2);

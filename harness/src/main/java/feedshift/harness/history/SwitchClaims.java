@@ -1,9 +1,9 @@
 package feedshift.harness.history;
 
-import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -53,8 +53,9 @@ record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
               () -> "lists user %d at %d".formatted(item.id(), item.time()),
               Claims.join(events, screen.events()),
               state ->
-                  screen.mayPass(state) && state.maybeFirstIs(
-                      events, event -> isOn(event) && event.time() == item.time(), false)));
+                  screen.mayPass(state)
+                      && state.maybeFirstIs(
+                          events, event -> isOn(event) && event.time() == item.time(), false)));
     }
     Place last = items.isEmpty() ? top : items.getLast();
     Predicate<Place> isCovered = place -> top.isAbove(place) && (!hasNext || place.isAbove(last));
@@ -67,10 +68,11 @@ record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
                 () -> "leaves out user " + user,
                 Claims.join(events, screen.events()),
                 state ->
-                    screen.mayOmit(state) || state.maybeFirstIs(
-                        events,
-                        event -> !isOn(event) || !isCovered.test(placeOf(user, event.time())),
-                        true)));
+                    screen.mayOmit(state)
+                        || state.maybeFirstIs(
+                            events,
+                            event -> !isOn(event) || !isCovered.test(placeOf(user, event.time())),
+                            true)));
       }
     });
     if (hasNext) {
@@ -87,10 +89,11 @@ record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
   private boolean maybeAnyBelow(Place last, LongFunction<Screen> screens, Presence.Known state) {
     return byUser.entrySet().stream()
         .anyMatch(user ->
-            screens.apply(user.getKey()).mayPass(state) && state.maybeFirstIs(
-                user.getValue(),
-                event -> isOn(event) && last.isAbove(placeOf(user.getKey(), event.time())),
-                false));
+            screens.apply(user.getKey()).mayPass(state)
+                && state.maybeFirstIs(
+                    user.getValue(),
+                    event -> isOn(event) && last.isAbove(placeOf(user.getKey(), event.time())),
+                    false));
   }
 
   static Place placeOf(long user, long time) {

@@ -60,7 +60,9 @@ public final class Traffic {
     readsViews = true;
   }
 
-  /** Adds mutes and blocks, which need a cluster of release 0.11.0, and the reads that show them. */
+  /**
+   * Adds mutes and blocks, which need a cluster of release 0.11.0, and the reads that show them.
+   */
   public void sendRestrictions() {
     world.addRestrictions();
   }
@@ -204,7 +206,9 @@ public final class Traffic {
 
   /** A read that is likely to show an event. {@code viewer} is -1 for none. */
   private String readOf(Event event, long viewer) {
-    return event.type().isRestriction() ? readOfRestriction(event, viewer) : readShowing(event, viewer);
+    return event.type().isRestriction()
+        ? readOfRestriction(event, viewer)
+        : readShowing(event, viewer);
   }
 
   /** One of its two users reads their own feed or list, or something that the other has done. */

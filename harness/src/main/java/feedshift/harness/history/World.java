@@ -1,8 +1,8 @@
 package feedshift.harness.history;
 
-import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,6 @@ final class World {
   private final Map<Long, Identity> announced = new HashMap<>();
 
   private final Map<Identity, Long> restaurants = new HashMap<>();
-
 
   /** For each user, the other user of each follow, mute or block that involves them. */
   private final Map<Long, List<Long>> named = new HashMap<>();

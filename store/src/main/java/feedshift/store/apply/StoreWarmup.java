@@ -70,7 +70,7 @@ public final class StoreWarmup {
 
   private static final Sharding SHARDING = Sharding.unsplit(1);
   private static final FanOutLimits LIMITS = FanOutLimits.of(BUDGET.nodeBytes(), 1);
-  private static final List<EventType> TYPES = 
+  private static final List<EventType> TYPES =
       Arrays.stream(EventType.values()).filter(type -> !type.isRestriction()).toList();
   private static final int USERS = 6;
   private static final int PAGE_ENTRIES = 10;
@@ -154,7 +154,9 @@ public final class StoreWarmup {
     }
   }
 
-  /** Each step has one event of every common type, and its first is a post that later events name. */
+  /**
+   * Each step has one event of every common type, and its first is a post that later events name.
+   */
   private EventView event(long offset) {
     EventType type = TYPES.get((int) (offset % TYPES.size()));
     long named = random.nextLong(offset / TYPES.size() + 1) * TYPES.size();

@@ -92,6 +92,13 @@ class ReadServiceTest {
         0,
         StoreApi.FEED,
         new StoreApi.FeedQuery(
-            cut, 1, FeedKind.HOME, 7, new StoreApi.Stretch(null, 10), List.of(), identity, StoreApi.FeedQuery.NO_VIEWER));
+            cut,
+            1,
+            FeedKind.HOME,
+            7,
+            new StoreApi.Stretch(null, 10),
+            List.of(),
+            identity,
+            StoreApi.FeedQuery.NO_VIEWER));
   }
 }

@@ -1,6 +1,7 @@
 package feedshift.views.changes;
 
 import feedshift.runtime.Bytes;
+
 /**
  * A user's mark is a short hash of their id, which every shard with feeds keeps once the user has
  * been on either side of a block. Marks are stored, so the hash never changes. A user who shares

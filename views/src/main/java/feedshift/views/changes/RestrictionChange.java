@@ -1,10 +1,13 @@
 package feedshift.views.changes;
 
-import java.util.function.IntConsumer;
-import feedshift.runtime.ByteWriter;
-import feedshift.runtime.ByteReader;
 import feedshift.core.event.Restrictions;
-/** One event's effect on the {@link Restrictions} of a reader whose feed is in the slice's shard. */
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import java.util.function.IntConsumer;
+
+/**
+ * One event's effect on the {@link Restrictions} of a reader whose feed is in the slice's shard.
+ */
 public final class RestrictionChange {
   public long reader;
   public long other;

@@ -1,15 +1,16 @@
 package feedshift.views.changes;
 
-import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
-import it.unimi.dsi.fastutil.ints.IntSortedSet;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import feedshift.runtime.ByteWriter;
+import feedshift.core.config.Sharding;
 import feedshift.core.event.EventType;
 import feedshift.core.event.EventView;
-import feedshift.core.event.Restrictions.Kind;
 import feedshift.core.event.Restrictions;
-import feedshift.core.config.Sharding;
+import feedshift.core.event.Restrictions.Kind;
+import feedshift.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+
 /** Collects a range's mutes and blocks for the last section of its slices. */
 final class RestrictionWriter {
   private final Sharding sharding;

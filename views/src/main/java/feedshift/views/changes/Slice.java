@@ -1,8 +1,8 @@
 package feedshift.views.changes;
 
-import feedshift.runtime.ByteWriter;
 import feedshift.core.event.Counters;
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
 import java.util.Arrays;
 
 /** One shard's part of a {@link ChangeSet}: its sections in order, each after its length. */

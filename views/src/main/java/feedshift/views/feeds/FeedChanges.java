@@ -1,9 +1,9 @@
 package feedshift.views.feeds;
 
-import feedshift.views.changes.RestrictionChange;
 import feedshift.core.config.Sharding;
 import feedshift.runtime.ByteReader;
 import feedshift.views.changes.FollowChange;
+import feedshift.views.changes.RestrictionChange;
 import feedshift.views.changes.Slice;
 import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.Workspace;

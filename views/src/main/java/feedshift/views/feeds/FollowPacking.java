@@ -11,7 +11,10 @@ import feedshift.views.bits.IdCode;
 import feedshift.views.bits.KeyCode;
 import java.util.function.Supplier;
 
-/** Packs blocks of {@link FollowState}s, and any restrictions behind them. See docs/formats/packing.md. */
+/**
+ * Packs blocks of {@link FollowState}s, and any restrictions behind them. See
+ * docs/formats/packing.md.
+ */
 final class FollowPacking implements Packing.OfBlocks {
   /** A stamp of six bytes, and an id. */
   private static final int USUAL_VALUE_BYTES = 14;

@@ -53,8 +53,8 @@ public final class StoredFollows {
   }
 
   /**
-   * A cell's coarse time, over a bit that is 0 if it delivers. A cell with {@link Restrictions} has the
-   * last time, so any event that meets it reads it whole.
+   * A cell's coarse time, over a bit that is 0 if it delivers. A cell with {@link Restrictions} has
+   * the last time, so any event that meets it reads it whole.
    */
   public static int gistOf(ByteReader cell) {
     long stamp = cell.getVarLong();
@@ -62,7 +62,8 @@ public final class StoredFollows {
       cell.skip(Long.BYTES);
       stamp =
           FollowState.stamp(
-              FeedKey.END_OF_TIME, FollowState.follows(stamp) && !new Restrictions().read(cell).isAnyOn());
+              FeedKey.END_OF_TIME,
+              FollowState.follows(stamp) && !new Restrictions().read(cell).isAnyOn());
     }
     return (int) (coarseTime(stamp) << 1 | (stamp & 1));
   }

@@ -1,12 +1,13 @@
 package feedshift.views.restrictions;
 
-import java.util.function.IntConsumer;
-import feedshift.runtime.ByteWriter;
-import feedshift.runtime.ByteReader;
-import feedshift.views.sort.RecordCursor;
 import feedshift.engine.CellSink;
 import feedshift.engine.Snapshot;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
 import feedshift.views.changes.BlockMarks;
+import feedshift.views.sort.RecordCursor;
+import java.util.function.IntConsumer;
+
 /**
  * The set of all {@link BlockMarks}. With it, the shard of any feed can tell that a viewer has no
  * blocks, so such a viewer's page asks no other shard. A mark's high half is the row, and the row's

@@ -1,24 +1,25 @@
 package feedshift.views.restrictions;
 
-import java.util.concurrent.CancellationException;
-import java.util.List;
+import feedshift.core.event.Restrictions;
+import feedshift.core.event.Restrictions.Kind;
+import feedshift.core.feed.FeedKey;
+import feedshift.engine.CellSink;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Store;
 import feedshift.runtime.ByteWriter;
-import feedshift.views.feeds.Markers;
-import feedshift.views.feeds.RowWriter;
-import feedshift.views.feeds.ChangedFeeds;
+import feedshift.runtime.Pacer;
 import feedshift.views.changes.RestrictionChange;
 import feedshift.views.changes.Slice;
-import feedshift.views.sort.Workspace;
+import feedshift.views.feeds.ChangedFeeds;
+import feedshift.views.feeds.Markers;
+import feedshift.views.feeds.RowWriter;
 import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
-import feedshift.engine.CellSink;
-import feedshift.engine.Snapshot;
-import feedshift.engine.RunBuilder;
-import feedshift.engine.Store;
-import feedshift.runtime.Pacer;
-import feedshift.core.feed.FeedKey;
-import feedshift.core.event.Restrictions.Kind;
-import feedshift.core.event.Restrictions;
+import feedshift.views.sort.Workspace;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+
 /** Turns a range's mutes and blocks into one shard's part of the {@link RestrictionTables}. */
 public final class RestrictionAdvance implements AutoCloseable {
   private static final int STAMP = 2;

@@ -1,24 +1,25 @@
 package feedshift.views.restrictions;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
+import feedshift.core.api.RestrictionsApi;
+import feedshift.core.api.StoreApi;
+import feedshift.core.api.ViewApi.Item;
+import feedshift.core.event.Restrictions;
+import feedshift.core.event.Restrictions.Kind;
+import feedshift.core.feed.FeedEntries;
+import feedshift.core.feed.FeedKey;
+import feedshift.core.feed.FeedKind;
+import feedshift.engine.Lookups;
+import feedshift.engine.Snapshot;
 import feedshift.runtime.ByteReader;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
-import feedshift.engine.Lookups;
-import feedshift.engine.Snapshot;
-import feedshift.core.feed.FeedEntries;
-import feedshift.core.feed.FeedKind;
-import feedshift.core.feed.FeedKey;
-import feedshift.core.api.ViewApi.Item;
-import feedshift.core.api.StoreApi;
-import feedshift.core.api.RestrictionsApi;
-import feedshift.core.event.Restrictions.Kind;
-import feedshift.core.event.Restrictions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Reads the {@link RestrictionTables}, with the viewer's own events laid over them. */
 public final class RestrictionReader {
   /** What a list's entries have in the place of an author. */
@@ -93,7 +94,8 @@ public final class RestrictionReader {
   }
 
   /** Each of the viewer's own events may add, move or remove an item. */
-  private List<Item> items(RestrictionsApi.ListStretch list, ReadBudget budget, KnownStretches known) {
+  private List<Item> items(
+      RestrictionsApi.ListStretch list, ReadBudget budget, KnownStretches known) {
     Item after = list.after();
     FeedKey start = after == null ? null : new FeedKey(after.time(), after.user(), NO_AUTHOR);
     FeedReader row =

@@ -1,11 +1,12 @@
 package feedshift.views.restrictions;
 
-import java.util.List;
-import feedshift.runtime.ByteWriter;
-import feedshift.runtime.ByteReader;
-import feedshift.views.feeds.FeedTables;
 import feedshift.core.event.Restrictions;
 import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.views.feeds.FeedTables;
+import java.util.List;
+
 /** The tables of mutes and blocks, in each shard that holds feeds. They are a run's last ones. */
 public final class RestrictionTables {
   /** The {@link Restrictions} at (reader, other), for the readers in this shard. */

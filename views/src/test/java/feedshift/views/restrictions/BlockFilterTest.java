@@ -43,7 +43,9 @@ class BlockFilterTest {
     try (RecordSorter sorter = new RecordSorter(2, 1, Workspace.IN_MEMORY)) {
       Arrays.stream(marks).forEach(mark -> sorter.add(mark, 0));
       BlockFilter.write(
-          sorter.sorted(), (_, _, value, offset, length) -> cell.put(value, offset, length), _ -> {});
+          sorter.sorted(),
+          (_, _, value, offset, length) -> cell.put(value, offset, length),
+          _ -> {});
     }
     return cell.toArray();
   }

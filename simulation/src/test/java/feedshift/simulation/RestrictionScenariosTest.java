@@ -77,7 +77,7 @@ class RestrictionScenariosTest {
             i ->
                 i % 2 == 0
                     ? app.restrict("block", READER, crowd + i, CROWD + i)
-                    : app.restrict("block", CROWD + i, 2 * crowd + i, READER)));
+                    : app.restrict("block", CROWD + i, 2L * crowd + i, READER)));
     new Views(cluster).buildAll();
     if (state.equals("moved")) {
       operator.reach("start", "moved");

@@ -27,7 +27,7 @@ record Lane(
 
   /** Writes, reads and probes each have connections of their own, so none waits behind another. */
   Client newClient(int dc, Balancer.Traffic traffic) {
-    return new Client(loop, rig.cluster(), dc, new LiveChoice(rig, dc, traffic));
+    return new Client(loop, rig.cluster(), dc, new LiveChoice(rig, dc, traffic, dc == dc()));
   }
 
   /** A client of this lane's data center, which opens some connections at once. */

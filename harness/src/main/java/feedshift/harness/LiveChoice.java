@@ -9,7 +9,7 @@ import java.util.function.IntUnaryOperator;
 /**
  * The Java client's choice of gateways, for one kind of live traffic. A machine's lanes share it.
  */
-record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic) implements Choice {
+record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic, boolean isNear) implements Choice {
   @Override
   @SuppressWarnings("EnumOrdinal") // the ranks are in order
   public IntUnaryOperator ranks() {
@@ -52,8 +52,11 @@ record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic) implements Choice {
       if (isForReads()) {
         balancer().readEnded(gateway, beganAt, answer.status());
       }
-      Metric metric = isForReads() ? Metric.GATEWAY_READ : Metric.GATEWAY_WRITE;
-      rig.measurements().record(metric, dc, gateway, System.nanoTime() - beganAt);
+      // A call from the other data center would show the link's delay as the gateway's.
+      if (isNear) {
+        Metric metric = isForReads() ? Metric.GATEWAY_READ : Metric.GATEWAY_WRITE;
+        rig.measurements().record(metric, dc, gateway, System.nanoTime() - beganAt);
+      }
     };
   }
 

@@ -6,6 +6,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +36,8 @@ public final class Listener extends ChannelInboundHandlerAdapter {
 
   public static void open(
       InetSocketAddress address, List<EventLoop> threads, Consumer<Channel> setUp) {
-    Channel socket = new NioServerSocketChannel();
+    boolean isNio = ((IoEventLoop) threads.getFirst()).isIoType(NioIoHandler.class);
+    Channel socket = isNio ? new NioServerSocketChannel() : new EpollServerSocketChannel();
     socket.config().setOption(ChannelOption.SO_REUSEADDR, true);
     socket.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     socket.pipeline().addLast(new Listener(threads, setUp));

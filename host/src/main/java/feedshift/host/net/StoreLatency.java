@@ -2,51 +2,33 @@ package feedshift.host.net;
 
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Role;
-import feedshift.host.os.Linux;
 import feedshift.host.os.Threads;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import io.netty.channel.EventLoop;
 
-/**
- * The latency injected into a store node's connects and reads. It has a thread of its own, because
- * a selector rounds its waits up to whole milliseconds.
- */
-public final class StoreLatency implements AutoCloseable {
-  private final long micros;
-  private final ScheduledThreadPoolExecutor timer;
+/** The latency injected into a store node's connects and reads. */
+public final class StoreLatency {
+  private final long nanos;
+  private final Threads threads;
 
   public StoreLatency(ClusterConfig config, ClusterConfig.Node node, Threads threads) {
-    micros =
+    this.threads = threads;
+    long micros =
         Math.max(
             node.roles().contains(Role.LIST) ? config.listLatencyMicros() : 0,
             node.roles().contains(Role.ROW) ? config.rowLatencyMicros() : 0);
-    timer =
-        new ScheduledThreadPoolExecutor(
-            1,
-            threads.factory("store-latency", Linux::sharpenThreadTimers),
-            new ThreadPoolExecutor.DiscardPolicy());
-    if (isInjected()) {
-      timer.prestartCoreThread();
-    }
+    nanos = 1000 * micros;
   }
 
   public boolean isInjected() {
-    return micros > 0;
+    return nanos > 0;
   }
 
-  /** Runs a short task once the latency has passed. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public void after(Runnable task) {
+  /** Runs a task once the latency has passed, on one of {@link Threads#exactEventLoop}. */
+  public void after(EventLoop loop, Runnable task) {
     if (isInjected()) {
-      timer.schedule(task, micros, TimeUnit.MICROSECONDS);
+      var _ = threads.schedule(loop, nanos, task);
     } else {
-      task.run();
+      threads.execute(loop, task);
     }
-  }
-
-  @Override
-  public void close() {
-    Threads.stop(timer);
   }
 }

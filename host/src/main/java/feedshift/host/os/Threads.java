@@ -1,7 +1,10 @@
 package feedshift.host.os;
 
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
@@ -58,12 +61,22 @@ public record Threads(Consumer<Throwable> crash) {
     }
   }
 
+  /** Its timers may be a millisecond late, since Java's selector rounds its waits up. */
   public EventLoop eventLoop(String name) {
+    return eventLoop(name, NioIoHandler.newFactory());
+  }
+
+  /** On Linux its timers are good to the microsecond, and it takes only epoll's own channels. */
+  public EventLoop exactEventLoop(String name) {
+    return Epoll.isAvailable() ? eventLoop(name, EpollIoHandler.newFactory()) : eventLoop(name);
+  }
+
+  private EventLoop eventLoop(String name, IoHandlerFactory handlers) {
     EventLoop loop =
         new SingleThreadIoEventLoop(
             null,
             factory(name, () -> {}),
-            NioIoHandler.newFactory(),
+            handlers,
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);

@@ -122,6 +122,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [flow-control](flow-control.md) | one price list for the stores' time |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [hot-set](hot-set.md) | gateways hold the newest posts exactly, so most pages skip the gather |
+| [weights](weights.md) | gateways ask for a share of the requests by how late they run, and the kinds help each other |
 | [starved-machines](starved-machines.md) | traffic leaves starved gateways and store copies, and writes have gateways of their own |
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
@@ -160,6 +161,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | --- | --- |
 | [roofline](roofline.md) | the limits of a page, a write and an event, beside what they cost |
 | [fault-scripts-in-ci](fault-scripts-in-ci.md) | CI runs a fixed set of scripts, chosen by harm |
+| [starved-load-machines](starved-load-machines.md) | a starved load machine passes its share on, and the generator is lighter |
 | [busy-hosts](busy-hosts.md) | bench takes cores from local processes, as busy hosts do |
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
 | [history-checker](history-checker.md) | judging the promises from what clients saw |

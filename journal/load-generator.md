@@ -26,7 +26,7 @@ Measured on a shared 32-core machine, with the JVM held to 8 cores and a 1 GB he
 
 The plan was a hand-written byte scanner, with a full parse on a sample. Jackson's token stream, skipping the
 strings, took 43 µs for a 24 KB page, counter floors included. That is 0.9 cores at 20,000 pages a second, so
-there is one parser, and every page is validated as JSON.
+there is one parser, and every page is validated as JSON. Since 0.11.0 there is [a scanner too](starved-load-machines.md#a-lighter-generator).
 
 ## Ending a round
 

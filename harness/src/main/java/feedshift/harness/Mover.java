@@ -139,6 +139,23 @@ final class Mover {
     admin.onNodes("evict", roles -> roles.contains("row"));
   }
 
+  /** How many list copies a shard has now, on average. A spare that did not fit is not counted. */
+  double listCopies(ClusterFile cluster) {
+    List<String> lists = cluster.withRole("list").stream().map(ClusterFile.Node::name).toList();
+    double mean =
+        admin.shards().stream()
+            .mapToLong(shard ->
+                shard
+                    .path("holders")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .filter(lists::contains)
+                    .count())
+            .average()
+            .orElse(0);
+    return Math.round(100 * mean) / 100.0;
+  }
+
   /** The home-feed entries that verification counted in one data center. */
   long entries() {
     return admin
@@ -211,7 +228,7 @@ final class Mover {
                 Collectors.groupingBy(
                     shard -> shard.path("state").asString(), TreeMap::new, Collectors.counting()));
     long unverified = shards.stream().mapToLong(shard -> shard.path("unverified").size()).sum();
-    return "shards %s, progress %.3f%s"
+    return "shards %s, replays at %.3f%s"
         .formatted(
             states,
             progress(shards),

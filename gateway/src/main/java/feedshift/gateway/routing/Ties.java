@@ -11,7 +11,8 @@ import java.util.function.Predicate;
 
 /**
  * Which calls are <em>tied</em>: sent at once to one more replica than they need, so that a stall
- * of one costs nothing. Those are the three small calls that every page waits for.
+ * of one costs nothing. Those are the three small calls that every page waits for. They are tied
+ * only until their replicas have shown {@link Calm}.
  *
  * @param suffices whether the first answers spare the caller from asking again
  */

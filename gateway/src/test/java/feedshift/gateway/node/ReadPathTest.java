@@ -279,6 +279,23 @@ class ReadPathTest {
   }
 
   @Test
+  void manyReadsShareFetchesButALoneCallerDoesNotWaitForOthers() {
+    int before = cluster.calls(ControlApi.VISIBLE, QUORUM);
+    List<CompletableFuture<Reply>> reads = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      reads.add(sim.start("GET", "/v1/users/1/counters", ""));
+      sim.world.runFor(Duration.ofNanos(i < 10 ? 50_000 : 500_000));
+    }
+    assertThat(reads).allMatch(read -> sim.await(read).status() == 200);
+    assertThat(cluster.calls(ControlApi.VISIBLE, QUORUM) - before).isLessThan(3 * 300);
+
+    sim.get("/v1/users/1/counters");
+    for (int i = 0; i < 10; i++) {
+      assertThat(sim.get("/v1/users/1/counters").millis()).isLessThan(2);
+    }
+  }
+
+  @Test
   void ownWritesInDoubtAreAskedForAgain() {
     sim.write(checkin(1, 1));
     cluster.doubtsOwnWrites = true;

@@ -153,6 +153,40 @@ class StoreCopiesTest {
   }
 
   @Test
+  void callsAreTiedOnlyWhileReplicasStall() {
+    start(true);
+    run(2000, this::askForOwnWrites, _ -> {});
+    run(1000, this::askForOwnWrites, _ -> {});
+    assertThat(calls[0] + calls[1] + calls[2]).isBetween(2000, 2050);
+
+    IntConsumer stalls =
+        milli -> {
+          if (milli % 300 == 0) {
+            freeze(milli / 300 % 3, 20);
+          }
+        };
+    run(3000, this::askForOwnWrites, stalls);
+    assertThat(slowest()).as("hedges catch the first stalls").isLessThan(3 * ROUND_TRIP_MS);
+    run(3000, this::askForOwnWrites, stalls);
+    assertThat(slowerThan(ROUND_TRIP_MS)).isZero();
+
+    run(6000, this::askForOwnWrites, _ -> {});
+    run(1000, this::askForOwnWrites, _ -> {});
+    assertThat(calls[0] + calls[1] + calls[2]).isBetween(2000, 2050);
+  }
+
+  @Test
+  void twoFollowersInDoubtAreSettledByTheLeaderWithoutATie() {
+    start(true);
+    run(2000, this::askForOwnWrites, _ -> {});
+    isInDoubt[0] = true;
+    isInDoubt[1] = true;
+    run(1000, this::askForOwnWrites, _ -> {});
+    assertThat(inconclusive).isZero();
+    assertThat(slowest()).isLessThan(2 * ROUND_TRIP_MS);
+  }
+
+  @Test
   void callsAreNotTiedInAnOverload() {
     start(true);
     run(1000, this::askForOwnWrites, _ -> {});

@@ -125,7 +125,10 @@ final class HeavySenders implements AutoCloseable {
     void run(int dc) {
       Client client =
           new Client(
-              rig.nextLoop(), rig.cluster(), dc, new LiveChoice(rig, dc, Balancer.Traffic.WRITES, true));
+              rig.nextLoop(),
+              rig.cluster(),
+              dc,
+              new LiveChoice(rig, dc, Balancer.Traffic.WRITES, true));
       EventWriter writer = new EventWriter(workload);
       while (!stopped) {
         Batch batch = claim(dc);

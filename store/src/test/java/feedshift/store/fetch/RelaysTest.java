@@ -2,7 +2,6 @@ package feedshift.store.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.core.api.FlowApi.Pace;
 import feedshift.core.api.FlowApi.PaceBounds;
 import feedshift.core.api.LogApi;
 import feedshift.core.config.ClusterConfig;
@@ -37,8 +36,8 @@ class RelaysTest {
   private static final int SLICE_BYTES = 100;
   private static final long ONE_COPY = CHUNKS * SHARDS * SLICE_BYTES;
 
-  /** With a node gone, a ninth of the chunks leave the log for each team. */
-  private static final long WITHOUT_ONE_RELAY = ONE_COPY * 13 / 10;
+  /** With a node gone, substitutes relay its chunks. */
+  private static final long WITHOUT_ONE_RELAY = ONE_COPY * 102 / 100;
 
   private final SimWorld world = new SimWorld(1);
   private final Layout layout =
@@ -62,8 +61,7 @@ class RelaysTest {
   private BiPredicate<Integer, Long> isDamaged = (_, _) -> false;
   private final List<Long> derived = new ArrayList<>();
   private @Nullable PaceBounds pace;
-  private @Nullable Pace[] paces = new Pace[LOG_NODES];
-  private final int[] askedForEvents = new int[LOG_NODES];
+  private long askedForEvents;
   private int slowFollower = -1;
   private int deriving;
   private int mostAtOnce;
@@ -72,7 +70,7 @@ class RelaysTest {
     world.setMachine(2, 12 * 30 * SHARDS * SLICE_BYTES); // a relay has room for 30 chunks
     for (int node = 0; node < LOG_NODES; node++) {
       int replica = node;
-      world.host(node).serve(LogApi.CHANGES, (_, query) -> derive(replica, query));
+      world.host(node).serve(LogApi.CHANGES, (caller, query) -> derive(caller, replica, query));
     }
     for (int node = 0; node < ROW_NODES; node++) {
       boot(node);
@@ -129,15 +127,11 @@ class RelaysTest {
   }
 
   @Test
-  void relaysOfferToDeriveOnlyForALogNodeThatIsShortOfTime() {
-    paces = new Pace[] {null, new Pace(0.3, 1, Pace.PROCESSORS), new Pace(0.5, 2, Pace.PROCESSORS)};
-    all().forEach(replay -> replay.relays.setMayDerive(true));
+  void relaysOfferToDeriveEveryChunk() {
+    all().forEach(replay -> replay.relays.deriveOn(Runnable::run));
     startAll();
     await(all());
-    assertThat(askedForEvents[1]).isGreaterThan((int) CHUNKS * 2 / 5);
-    assertThat(askedForEvents[2])
-        .as("until each relay has had an answer")
-        .isLessThan(3 * ROW_NODES);
+    assertThat(askedForEvents).isGreaterThanOrEqualTo(CHUNKS);
   }
 
   @Test
@@ -146,6 +140,18 @@ class RelaysTest {
     startAll();
     await(all());
     assertSent(ONE_COPY * 101 / 100);
+  }
+
+  /** Relaying is half of a node's work, as at full scale. Waiting for this one would take 40 s. */
+  @Test
+  void aNodeAtHalfSpeedLeavesItsRelayingToTheOthers() {
+    for (Replay replay : replays) {
+      replay.keepTime = Duration.ofMillis(replay.equals(replays[ODD]) ? 20 : 10);
+      replay.relayTime = replay.keepTime.multipliedBy(ROW_NODES);
+    }
+    startAll();
+    assertThat(await(all())).isLessThan(Duration.ofSeconds(27));
+    assertSent(ONE_COPY * 102 / 100);
   }
 
   @Test
@@ -295,14 +301,19 @@ class RelaysTest {
     world.runFor(Duration.ofMillis(1));
   }
 
-  private CompletableFuture<LogApi.Changes> derive(int replica, LogApi.ChangesQuery query) {
+  private CompletableFuture<LogApi.Changes> derive(
+      int caller, int replica, LogApi.ChangesQuery query) {
     if (query.pace() != null && deriving > 0) {
       // A paced log node takes one chunk at a time here, and has the other callers ask again.
       return CompletableFuture.failedFuture(new Refused(Refused.Reason.OVERLOADED, "paced"));
     }
     long from = query.from().east();
     derived.add(from);
-    askedForEvents[replica] += query.takesEvents() ? 1 : 0;
+    if (query.shards().length == SHARDS) {
+      Replay relay = replays[caller - LOG_NODES];
+      var _ = relay.work(relay.relayTime);
+    }
+    askedForEvents += query.takesEvents() ? 1 : 0;
     sentBy[replica] += (long) query.shards().length * SLICE_BYTES;
     mostAtOnce = Math.max(mostAtOnce, ++deriving);
     CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
@@ -326,7 +337,7 @@ class RelaysTest {
           if (isDamaged.test(replica, from)) {
             changes.shards().forEach(slice -> slice[1]++);
           }
-          answer.complete(paces[replica] == null ? changes : changes.at(paces[replica]));
+          answer.complete(changes);
         });
     return answer;
   }
@@ -339,6 +350,11 @@ class RelaysTest {
     final List<Integer> sources = new ArrayList<>();
     final List<Runnable> held = new ArrayList<>();
     Duration keepTime = Duration.ZERO;
+
+    /** What a chunk that it relays takes from its time for keeping. */
+    Duration relayTime = Duration.ZERO;
+
+    long busyUntil;
     long end;
     boolean isPaused;
 
@@ -386,7 +402,13 @@ class RelaysTest {
       }
       received.add(chunk);
       sources.add(changes.replica());
-      loop.schedule(keepTime, then);
+      loop.schedule(work(keepTime), then);
+    }
+
+    /** Returns when that work ends, after all that is queued. */
+    Duration work(Duration time) {
+      busyUntil = Math.max(busyUntil, world.nanoTime()) + time.toNanos();
+      return Duration.ofNanos(busyUntil - world.nanoTime());
     }
 
     @Override

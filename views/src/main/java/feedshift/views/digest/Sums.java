@@ -71,8 +71,8 @@ public final class Sums<T> implements AutoCloseable {
     entries += homeEntries;
   }
 
-  void refer(int sum, long weight, Reference reference) {
-    keep(reference, sum, weight, 1);
+  void refer(int sum, long weight, Reference reference, long feeds) {
+    keep(reference, sum, weight, feeds);
     if (space.isExceededBy(lackingBytes)) {
       spill();
     }

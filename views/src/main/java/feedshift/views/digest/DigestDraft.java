@@ -1,0 +1,52 @@
+package feedshift.views.digest;
+
+import feedshift.engine.Snapshot;
+import feedshift.engine.Table;
+import feedshift.views.feeds.FeedTables;
+import feedshift.views.sort.Workspace;
+import java.util.List;
+
+/**
+ * A {@link Digest} that is begun before its cut is known. A digest is a sum over cells and entries,
+ * so the draft reads all of one version, and later takes out and adds in only what has changed. See
+ * journal/digests-ahead.md.
+ */
+public final class DigestDraft implements AutoCloseable {
+  private final List<Table> tables;
+  private final boolean hasSharedRows;
+  private final Workspace space;
+  private final ScanMeter meter;
+  private final Sums<Digest> sums;
+  private final SharedReferences shared = new SharedReferences();
+
+  public DigestDraft(List<Table> tables, Workspace space, ScanMeter meter) {
+    this.tables = tables.stream().filter(table -> !table.equals(FeedTables.SHARED_POSTS)).toList();
+    this.space = space;
+    this.meter = meter;
+    hasSharedRows = this.tables.size() < tables.size();
+    sums = new Sums<>(Digest::new, space);
+    sums.reserve(Digest.bucketsOf(tables));
+  }
+
+  /** Reads the earlier version. */
+  public void begin(Snapshot before) {
+    TableScan scan = new TableScan(before, sums, space.pacer(), meter, shared);
+    tables.forEach(table -> scan.add(table, row -> Digest.bucketOf(table, row)));
+  }
+
+  /** Returns what {@link Digest#of} would for the later version. The caller closes the sums. */
+  public Sums<Digest> complete(Changes changes) {
+    TableScan scan = new TableScan(changes.after(), sums, space.pacer(), meter, shared);
+    tables.forEach(table -> scan.addChanges(changes, table, row -> Digest.bucketOf(table, row)));
+    if (hasSharedRows) {
+      scan.readSharedRows();
+    }
+    shared.forEach(scan::addSharedRow);
+    return sums;
+  }
+
+  @Override
+  public void close() {
+    sums.close();
+  }
+}

@@ -83,7 +83,7 @@ final class HeadStart {
   }
 
   void drop() {
-    isDropped = !isFreed || isDropped;
+    isDropped = true;
     if (!isReading && !isFreed) {
       isFreed = true;
       pinned.close();

@@ -46,6 +46,9 @@ record Extremes(int posts, int factor) {
 
   private static final int POSTS_PER_REQUEST = 5000;
 
+  /** Each has up to three events, and a request holds 10,000. */
+  private static final int USERS_PER_REQUEST = 3000;
+
   int postsOf(long author) {
     return author == PROLIFIC || author == TIED ? posts : FEW_POSTS;
   }
@@ -65,7 +68,7 @@ record Extremes(int posts, int factor) {
             event(user, 1, EPOCH, "follow", "\"user\":" + POPULAR)
                 + event(user, 2, EPOCH, "review", review)
                 + event(user, 3, EPOCH, "like", "\"post\":{\"author\":" + TIED + ",\"id\":1}"))
-        .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
+        .gather(Gatherers.windowFixed(USERS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }
 
@@ -80,7 +83,7 @@ record Extremes(int posts, int factor) {
                     EPOCH,
                     user == FIRST_ADMIRER ? "unblock" : "block",
                     "\"user\":" + user))
-        .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
+        .gather(Gatherers.windowFixed(USERS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import kit
 import report
+import stages
 import steps
 
 
@@ -31,9 +32,13 @@ def parse(words: list[str]) -> argparse.Namespace:
         help=f"any of {','.join(steps.STEPS)}; default: %(default)s",
     )
 
-    total = commands.add_parser("report", help="sum the machines' outputs")
-    total.add_argument("outs", type=Path, help="holds each machine's folder, named by its host")
-    total.add_argument("--name", default="run")
+    for name, summary in (
+        ("report", "sum the machines' outputs"),
+        ("stages", "say where a move's time went"),
+    ):
+        total = commands.add_parser(name, help=summary)
+        total.add_argument("outs", type=Path, help="holds each machine's folder, named by its host")
+        total.add_argument("--name", default="run")
     return parser.parse_args(words)
 
 
@@ -45,6 +50,8 @@ def main() -> None:
         kit.pack(options.hosts, options.kit, options.release, passed)
     elif options.command == "report":
         report.show(kit.Kit.around_script(), options.outs, options.name)
+    elif options.command == "stages":
+        stages.show(kit.Kit.around_script(), options.outs, options.name)
     else:
         wanted = options.steps.split(",")
         if unknown := set(wanted) - set(steps.STEPS):

@@ -39,7 +39,23 @@ final class Mover {
 
   /** Returns the seconds from the first command to the last cutover. */
   double move(boolean throttle) {
-    return command("start", startBody(throttle), shard -> serves(shard, "row"));
+    return move(throttle, List.of());
+  }
+
+  /** The same, and shows each data center's statuses to its check. */
+  double move(boolean throttle, List<ForecastCheck> checks) {
+    long started = System.nanoTime();
+    admin.migration("start", startBody(throttle));
+    Supplier<List<JsonNode>> poll =
+        () -> {
+          List<JsonNode> statuses = admin.statuses();
+          for (int dc = 0; dc < Math.min(checks.size(), statuses.size()); dc++) {
+            checks.get(dc).see(statuses.get(dc), (System.nanoTime() - started) / 1e9);
+          }
+          return statuses.stream().flatMap(status -> status.path("shards").valueStream()).toList();
+        };
+    await("start", poll, shards -> shards.stream().allMatch(shard -> serves(shard, "row")));
+    return (System.nanoTime() - started) / 1e9;
   }
 
   /** Whether some row copy has yet to be verified. Earlier releases name no such copies. */
@@ -139,6 +155,23 @@ final class Mover {
     admin.onNodes("evict", roles -> roles.contains("row"));
   }
 
+  /** How many list copies a shard has now, on average. A spare that did not fit is not counted. */
+  double listCopies(ClusterFile cluster) {
+    List<String> lists = cluster.withRole("list").stream().map(ClusterFile.Node::name).toList();
+    double mean =
+        admin.shards().stream()
+            .mapToLong(shard ->
+                shard
+                    .path("holders")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .filter(lists::contains)
+                    .count())
+            .average()
+            .orElse(0);
+    return Math.round(100 * mean) / 100.0;
+  }
+
   /** The home-feed entries that verification counted in one data center. */
   long entries() {
     return admin
@@ -211,7 +244,7 @@ final class Mover {
                 Collectors.groupingBy(
                     shard -> shard.path("state").asString(), TreeMap::new, Collectors.counting()));
     long unverified = shards.stream().mapToLong(shard -> shard.path("unverified").size()).sum();
-    return "shards %s, progress %.3f%s"
+    return "shards %s, replays at %.3f%s"
         .formatted(
             states,
             progress(shards),

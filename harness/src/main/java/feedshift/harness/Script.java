@@ -35,9 +35,11 @@ final class Script {
   private final Admin admin;
   private final Mover mover;
   private final List<Phase> phases = new ArrayList<>();
+  private final List<ForecastCheck> forecasts = List.of(new ForecastCheck(), new ForecastCheck());
   private Usage usage;
   private int second;
   private long entries;
+  private double listCopies;
   private @Nullable Growth growth;
   private double moveS = Double.NaN;
   private double wholeS = Double.NaN;
@@ -74,10 +76,12 @@ final class Script {
 
   Outcome outcome() {
     ObjectNode more = Json.MAPPER.createObjectNode();
+    more.put("list_copies", listCopies);
     more.putPOJO("lost_nodes", nodes.lost()).set("per_node", nodes.byRoles());
     if (!heavySenders.figures().isEmpty()) {
       more.set("heavy_senders", heavySenders.figures());
     }
+    forecasts.forEach(check -> more.withArrayProperty("stages").add(check.figures()));
     if (growth != null) {
       more.set("growth", growth.figures());
     }
@@ -135,8 +139,9 @@ final class Script {
   }
 
   private void move() {
+    listCopies = mover.listCopies(rig.cluster());
     moveBegan = System.nanoTime();
-    moveS = mover.move(plan.throttle());
+    moveS = mover.move(plan.throttle(), forecasts);
     wholeS = mover.hasTrailingCopies() ? Double.NaN : moveS;
     entries = mover.entries();
     rig.progress().say("  moved and verified %,d entries in %.1f s".formatted(entries, moveS));

@@ -72,6 +72,7 @@ class HistoryTest {
             false,
             0,
             null,
+            none,
             none);
     for (long second = 0; second < seconds; second++) {
       now += 1000;
@@ -98,7 +99,8 @@ class HistoryTest {
               0,
               0,
               null,
-              null),
+              null,
+              0),
           now);
     }
   }

@@ -48,3 +48,19 @@ That is why the move still hurries two minutes before the memory is full, and wh
 ## An old `heap_mb`
 
 Earlier releases of `deploy` gave a list node on a machine under 8 GiB so much that a full one could be killed. The changelog told operators to lower it. The node now takes no more than today's `deploy` would give it.
+
+## Deletes could lock a full store, in 0.10.0
+
+An unrelated change of timing made `ListRoomTest`'s deletes in a full store fail. With ten other seeds it failed six times, so it had only passed by luck.
+A delete adds a removal to each feed, and memory returns only when the compactor rewrites that feed. Steps had taken the pages that it needed for one feed. Nothing could then go on, and after nine seconds the node emptied serving copies and replayed them.
+The overflow had made this likely, since it doubled the data beside the same reserve.
+
+| attempt | seeds that failed |
+| --- | --- |
+| none | 6 of 10 |
+| the compactor may go one sixteenth deeper into the reserve | 6 of 10 |
+| that, and its rescue begins sooner. It had stood still just above its usual floor | 1 of 10 |
+| those, and the shard with the most to win compacts first | 9 of 20 |
+| **the sooner rescue, and one more extent on the disk that only the compactor may use** | **0 of 20** |
+
+The floors only ordered who gives way, and an append may take the last page, so no floor kept any room for certain. The extra extent does. A node whose disk has no room for it is as before.

@@ -46,7 +46,15 @@ final class Overflow {
 
   /** What it has, and what it offers for new writes. */
   long limitBytes() {
-    return Math.max(extents, offeredExtents) * extentBytes;
+    return Math.max(extents, offeredExtents) * extentBytes - rescueBytes();
+  }
+
+  /**
+   * A full overflow has one more extent, whose room no step may take. Removals use memory until
+   * their feeds are rewritten, so steps could otherwise leave the compactor no room to free any.
+   */
+  long rescueBytes() {
+    return extents > mostExtents ? extentBytes : 0;
   }
 
   /**
@@ -54,7 +62,7 @@ final class Overflow {
    * hold again what was accepted while the disk had more room.
    */
   synchronized @Nullable MemorySegment grow() {
-    if (extents == mostExtents || !hasRoom()) {
+    if (extents > mostExtents || !hasRoom()) {
       return null;
     }
     MemorySegment extent = host.mapOnDisk(extentBytes);

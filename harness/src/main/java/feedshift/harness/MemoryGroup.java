@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A Linux cgroup that limits the memory of its processes, their page cache included. */
-final class MemoryGroup implements AutoCloseable {
+public final class MemoryGroup implements AutoCloseable {
   private static final Path ROOT = Path.of("/sys/fs/cgroup");
   private static final String PROCESSES = "cgroup.procs";
 
@@ -19,7 +19,7 @@ final class MemoryGroup implements AutoCloseable {
    * Version 1 of cgroups takes the new group inside this process's own. Version 2 allows no limits
    * below a group that has processes, so there it goes beside it.
    */
-  MemoryGroup(String name, long bytes) throws IOException {
+  public MemoryGroup(String name, long bytes) throws IOException {
     boolean version2 = Files.exists(ROOT.resolve("cgroup.controllers"));
     String controller = version2 ? "" : "memory";
     own =
@@ -42,7 +42,7 @@ final class MemoryGroup implements AutoCloseable {
   }
 
   /** The same command, to run inside the group from its first instruction. */
-  List<String> enclose(List<String> command) {
+  public List<String> enclose(List<String> command) {
     String procs = folder.resolve(PROCESSES).toString();
     List<String> enclosed =
         new ArrayList<>(List.of("bash", "-c", "echo $$ >\"$0\" && exec \"$@\"", procs));

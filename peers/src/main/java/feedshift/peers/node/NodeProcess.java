@@ -1,15 +1,19 @@
 package feedshift.peers.node;
 
+import feedshift.harness.MemoryGroup;
 import feedshift.harness.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A release's own {@code feedshift node}, and the processor time that it takes. */
 final class NodeProcess implements AutoCloseable {
@@ -43,13 +47,18 @@ final class NodeProcess implements AutoCloseable {
 
   private final Process process;
   private final Path log;
+  private final @Nullable MemoryGroup group;
 
-  NodeProcess(Release release, Path clusterFile, String name, String javaOptions)
+  /** {@code memoryMb} limits it with its page cache, unless it is 0. */
+  NodeProcess(Release release, Path clusterFile, String name, String javaOptions, int memoryMb)
       throws IOException {
     log = clusterFile.resolveSibling("node.log");
     String launcher = Release.launcher(release.folder());
-    ProcessBuilder builder =
-        new ProcessBuilder(launcher, "node", "--config", clusterFile.toString(), "--name", name);
+    List<String> command =
+        List.of(launcher, "node", "--config", clusterFile.toString(), "--name", name);
+    group =
+        memoryMb == 0 ? null : new MemoryGroup("feedshift-" + UUID.randomUUID(), (long) memoryMb << 20);
+    ProcessBuilder builder = new ProcessBuilder(group == null ? command : group.enclose(command));
     builder.environment().put("FEEDSHIFT_JAVA_OPTS", javaOptions);
     process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
   }
@@ -118,5 +127,12 @@ final class NodeProcess implements AutoCloseable {
   public void close() {
     process.destroy();
     process.onExit().join();
+    try {
+      if (group != null) {
+        group.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -16,11 +16,12 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the reads that would hold others up off the network threads. Those that need the disk run
- * side by side. Those that exceed their {@link ReadBudget} run one at a time, and so do those that
+ * side by side, and so do the gathers of a caller that fills its thread. Those that exceed their {@link ReadBudget} run one at a time, and so do those that
  * exceed a larger one by their rows or by void entries, so that they take three cores at most.
  * Feeds take turns in each queue, and what cannot keep up is refused to the feed that has the most
  * waiting.
@@ -38,7 +39,9 @@ final class ReadQueues {
   private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   private final Host host;
+  private final CallerLoad load = new CallerLoad();
   private final Queue coldReads;
+  private final Queue handedOver;
   private final Queue longReads;
   private final Queue veryLongReads;
 
@@ -67,6 +70,12 @@ final class ReadQueues {
             MOST_COLD_READS,
             "too many reads wait for the disk",
             times.labelValues("disk"));
+    handedOver =
+        new Queue(
+            MOST_COLD_READS,
+            MOST_COLD_READS,
+            "too many gathers wait for a core",
+            times.labelValues("handed_over"));
     longReads =
         new Queue(1, MOST_LONG_READS, StoreApi.TOO_MANY_LONG_READS, times.labelValues("long"));
     veryLongReads =
@@ -88,6 +97,22 @@ final class ReadQueues {
       readsFromMemory.observe(Unit.nanosToSeconds(host.nanoTime() - began));
     } catch (ColdRead _) {
       coldReads.add(feed, () -> withinBudget(feed, read, read, answer), answer);
+    }
+  }
+
+  /**
+   * The same for a gather, which another thread also takes if the caller fills this one.
+   *
+   * @param admit throws what the gather would be refused with, so that it can wait for its cut
+   */
+  <R> void gather(int caller, Runnable admit, Supplier<R> gather, CompletableFuture<R> answer) {
+    long began = host.nanoTime();
+    if (host.cores() > 1 && load.fillsItsThread(caller, began)) {
+      admit.run();
+      handedOver.add(caller, () -> answer.complete(gather.get()), answer);
+    } else {
+      answer(caller, _ -> gather.get(), answer);
+      load.spent(caller, began, host.nanoTime());
     }
   }
 

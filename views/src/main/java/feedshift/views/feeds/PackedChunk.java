@@ -1,0 +1,66 @@
+package feedshift.views.feeds;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Bytes;
+import feedshift.views.bits.BitReader;
+import feedshift.views.bits.BitWriter;
+import feedshift.views.bits.IdCode;
+
+/**
+ * Reads the entries of a chunk that {@link ChunkPacker} has written, one at a time, so a page pays
+ * only for those that it shows. Its array must go on for eight bytes after it, as a block's does.
+ * See docs/formats/packing.md.
+ */
+final class PackedChunk {
+  static final int TAG_BYTES = 3;
+
+  /** So many entries' steps share a width. Posts come in bursts, so a whole chunk's would not. */
+  static final int GROUP = 16;
+
+  private final BitReader bits = new BitReader();
+  private final IdCode ids = new IdCode();
+  private byte[] bytes = {};
+  private long authorsPlace;
+  private int authorIdWidth;
+  private int authorWidth;
+  private int removalWidth;
+  private int tagAt;
+  private int tagStride;
+  private int leftInGroup;
+  private int fieldWidth;
+
+  /** A plain chunk has its number of authors where a packed one has 0. */
+  static boolean isPacked(long head) {
+    return (head & 0xff00) == 0;
+  }
+
+  void open(ByteReader cell, int count) {
+    bytes = cell.array();
+    tagStride = bits.wrap(bytes, cell.position() + Long.BYTES).getFlag() ? 0 : TAG_BYTES;
+    tagAt = cell.position() + cell.remaining() - TAG_BYTES - tagStride * (count - 1);
+    removalWidth = bits.getInt(1);
+    int authors = bits.getInt(Byte.SIZE);
+    authorWidth = BitWriter.width(authors - 1);
+    authorIdWidth = bits.getInt(BitWriter.WIDTH_BITS);
+    authorsPlace = bits.skip((long) authors * authorIdWidth);
+    ids.open(bits, count);
+    leftInGroup = 0;
+  }
+
+  /** Moves the chunk, which has the time of the entry before, to its next entry. */
+  void next(Chunk entry) {
+    if (leftInGroup-- == 0) {
+      leftInGroup = GROUP - 1;
+      fieldWidth = bits.getInt(BitWriter.WIDTH_BITS);
+    }
+    long fields = bits.get(fieldWidth);
+    long author = fields >>> removalWidth & ~(-1L << authorWidth);
+    long step = fields >>> (removalWidth + authorWidth);
+    entry.isRemoval = (fields & removalWidth) != 0;
+    entry.time -= step;
+    entry.id = ids.next(bytes, -step);
+    entry.author = BitReader.get(bytes, authorsPlace + author * authorIdWidth, authorIdWidth);
+    entry.tag = Bytes.getInt(bytes, tagAt) & Chunk.TAG_MASK;
+    tagAt += tagStride;
+  }
+}

@@ -57,7 +57,9 @@ final class NodeProcess implements AutoCloseable {
     List<String> command =
         List.of(launcher, "node", "--config", clusterFile.toString(), "--name", name);
     group =
-        memoryMb == 0 ? null : new MemoryGroup("feedshift-" + UUID.randomUUID(), (long) memoryMb << 20);
+        memoryMb == 0
+            ? null
+            : new MemoryGroup("feedshift-" + UUID.randomUUID(), (long) memoryMb << 20);
     ProcessBuilder builder = new ProcessBuilder(group == null ? command : group.enclose(command));
     builder.environment().put("FEEDSHIFT_JAVA_OPTS", javaOptions);
     process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();

@@ -8,7 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Tells when one caller's gathers fill the network thread of its connection. Other threads then
  * take some, so that the caller can use all of the node's cores, and its short reads wait behind
- * none. A hand-over costs two wake-ups, so it is not made before. See journal/gathers-on-all-cores.md.
+ * none. A hand-over costs two wake-ups, so it is not made before. See
+ * journal/gathers-on-all-cores.md.
  */
 final class CallerLoad {
   /** A gather counts this many times its length, which leaves the thread to others for the rest. */

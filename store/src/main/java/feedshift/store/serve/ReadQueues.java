@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the reads that would hold others up off the network threads. Those that need the disk run
- * side by side, and so do the gathers of a caller that fills its thread. Those that exceed their {@link ReadBudget} run one at a time, and so do those that
- * exceed a larger one by their rows or by void entries, so that they take three cores at most.
- * Feeds take turns in each queue, and what cannot keep up is refused to the feed that has the most
- * waiting.
+ * side by side, and so do the gathers of a caller that fills its thread. Those that exceed their
+ * {@link ReadBudget} run one at a time, and so do those that exceed a larger one by their rows or
+ * by void entries, so that they take three cores at most. Feeds take turns in each queue, and what
+ * cannot keep up is refused to the feed that has the most waiting.
  */
 final class ReadQueues {
   private static final int MOST_COLD_READS = 1024;

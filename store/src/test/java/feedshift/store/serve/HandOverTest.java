@@ -22,7 +22,8 @@ class HandOverTest {
   @Test
   void aBurstGoesToOtherThreadsAfterAMillisecondAndAnotherCallersGatherDoesNot() {
     ReadQueues queues = queuesOn(4);
-    List<CompletableFuture<String>> burst = Stream.generate(() -> gather(queues, 1)).limit(20).toList();
+    List<CompletableFuture<String>> burst =
+        Stream.generate(() -> gather(queues, 1)).limit(20).toList();
     assertThat(burst).filteredOn(CompletableFuture::isDone).hasSize(3);
     assertThat(gather(queues, 2)).isCompletedWithValue("found");
 

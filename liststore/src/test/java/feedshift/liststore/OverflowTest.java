@@ -19,10 +19,12 @@ class OverflowTest {
   }
 
   @Test
-  void itNeverOutgrowsTheMemory() {
+  void itOutgrowsTheMemoryOnlyByAnExtentThatNoDataMayTake() {
     overflow.noteFreeDisk(1L << 40);
     assertThat(overflow.limitBytes()).isEqualTo(10 * EXTENT_BYTES);
-    assertThat(growAll()).isEqualTo(10);
+    assertThat(growAll()).isEqualTo(11);
+    assertThat(overflow.rescueBytes()).isEqualTo(EXTENT_BYTES);
+    assertThat(overflow.limitBytes()).isEqualTo(10 * EXTENT_BYTES);
   }
 
   @Test

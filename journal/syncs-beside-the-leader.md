@@ -73,8 +73,23 @@ Appends that had been looked up then got an entry of their own, so the two kinds
 
 Those lookups run on the workers, and so did two small syncs: each replica's mark of what it has served, once a second, and its notes of cuts. On a slow disk they could hold every worker, so they moved to the syncs' threads. That gain was not measured.
 
+## What the change of thread costs
+
+Three nodes in one process ran three Raft groups on real sockets and files, with an entry of 2,500 bytes every 3 ms in each. The builds took turns on four cores, beside a disk that others used. The program and the last row's patch are at e80b212c.
+
+| three runs each | commit p50, ms | p99 | CPU for an entry on all three nodes, µs | wake-ups for an entry |
+| --- | --- | --- | --- | --- |
+| 0.10.0 | 0.91, 0.79, 0.73 | 5.8, 4.7, 2.7 | 869, 669, 766 | 17.5 to 18.1 |
+| **the sync beside the loop** | 0.67, 1.05, 0.66 | 3.9, 4.7, 2.6 | 636, 974, 712 | 19.6 to 19.7 |
+| that, and a follower serves the leader's connection on the group's own loop | 0.63, 0.81, 0.84 | 3.8, 4.6, 10.5 | 602, 686, 615 | 14.7 to 15.0 |
+
+So an entry costs two more wake-ups, and a calm commit is no slower, within this noise. The leader's sync runs while the followers' do, so its changes of thread are seldom waited for.
+
+**The last row lost.** It saves a quarter of the wake-ups, and at most about 0.05 of the 1.9 cores that a log machine uses at full scale. But a follower in a slow sync could then answer no ping, so its leader would drop the connection after under 3 s, and a new one would wait for that same loop. The simulation would not show that.
+
 ## What is left
 
 - A full segment ends with about five syncs on the loop, on all three replicas at the same entry. At full scale that is once a minute in each partition.
 - The leader's loop reads the identity index for each false alarm of a filter.
+- One follower could get its entries four at a time, and at once only when the other is late. By arithmetic that saves a quarter of the syncs and three eighths of Raft's messages. But a commit would no longer take the quicker of two followers, which is what protects it on busy hosts. Only separate machines can settle that.
 - Each replica syncs its own file, so a node with four replicas makes four streams of syncs. One file for all would need a new format for segments, repair and the archive.

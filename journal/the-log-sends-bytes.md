@@ -32,6 +32,14 @@ This is a profile of 0.10.0's fetch at a fifth of `box`, on eight cores. The row
 | A large answer is sent from its own arrays | One copy and one array of 4 MiB less for each chunk, at the log and again at the relay. It was a sixth of the log's garbage. Not timed by itself |
 | Each chunk has a substitute relay | Below |
 
+With all of them, the same profile showed this. Each ran once, on eight busy cores. By then only two copies a side were fetched, so the row nodes took 1.2 GB in place of 1.8, but the log was still scanned twice.
+
+| the six log nodes, beyond their baseline | 0.10.0's fetch | now |
+| --- | --- | --- |
+| background threads, CPU-s | 7.0 | 1.6 |
+| collectors, CPU-s | 9.6 | 1.1 |
+| read from segments, GB | 2.4 | 1.6 |
+
 Release 0.10.0 cannot read the short like, so a log node derives as before until the cluster version is recorded.
 
 **The price is independence.** Past 5 million events for each log node, a shard's three copies now share one derivation in every cluster, as they did in large ones. Each copy still reports the log replicas that it read, so control knows that their agreement proves little.
@@ -53,7 +61,9 @@ A relay's duty is half of what a row machine sends and receives in a fetch. So a
 **A node may trail only as far as the others can remember.** Otherwise the log would derive every chunk again for each node that trails, which once made a fetch take 165 s. No message is needed for that limit, since each other relay keeps about as many chunks for a node as that node has passed on.
 With half of a relay's memory as the limit, chunks were evicted, and the log sent 3% more. With a third it is under 1%.
 
-This has not run on separate machines.
+A relay's answer to a probe used to come from its network thread. So one whose loop hung on its disk passed every probe, and was waited for again and again. A probe now passes through the loop.
+
+None of this has run on separate machines.
 
 ## Summing counters, which is not built
 

@@ -28,8 +28,8 @@ def main():
         def shows(node, line):
             return line in str(c.get(f"/v1/admin/nodes/{node}/metrics", EAST)[1])
 
-        def leader():
-            return next((node for node in nodes if shows(node, 'feedshift_log_leading{partition="0"} 1')), None)
+        def leads(node):
+            return shows(node, 'feedshift_log_leading{partition="0"} 1')
 
         def write():
             """Sends each event until it is acknowledged, and notes when that began and ended."""
@@ -39,22 +39,30 @@ def main():
                     time.sleep(0.05)
                 saved.append((start, time.time()))
 
-        def waits_while_syncs_of(node, **fault):
+        def waits_while_leaders_syncs(**fault):
+            """Returns the times of the writes of five seconds, and of those that ended while that node still led."""
+            need(until(lambda: any(map(leads, nodes)), 30), "no node leads")
+            node = next(filter(leads, nodes), nodes[0])
             disks.set("s", f"/{node}/log-0/raft/0", **fault)
-            start = time.time()
-            time.sleep(5)
-            waits = [end - began for began, end in list(saved) if began > start]
+            start = led_until = time.time()
+            while (now := time.time()) < start + 5 and leads(node):
+                led_until = now
+                time.sleep(0.1)
+            time.sleep(max(0, start + 5 - time.time()))
+            writes = [(end - began, end) for began, end in list(saved) if began > start]
             disks.set()
             need(until(lambda: all(shows(each, 'feedshift_raft_current{group="0"} 1') for each in nodes), 30), "a replica stays out")
-            return waits
+            return [wait for wait, _ in writes], [wait for wait, end in writes if end < led_until]
 
-        need(until(lambda: leader() == nodes[0], 60), "the preferred leader does not lead")
+        need(until(lambda: leads(nodes[0]), 60), "the preferred leader does not lead")
         writers = [threading.Thread(target=write, daemon=True) for _ in range(WRITERS)]
         for writer in writers:
             writer.start()
-        quickest = min(waits_while_syncs_of(nodes[0], errno=0, delay_ms=SLOW_MS))
-        beside_failures = len(waits_while_syncs_of(leader()))
-        beside_a_hang = len(waits_while_syncs_of(leader(), errno=0, delay_ms=8000))
+        _, slow = waits_while_leaders_syncs(errno=0, delay_ms=SLOW_MS)
+        need(slow, "the slow leader saved no write")
+        quickest = min(slow)
+        beside_failures = len(waits_while_leaders_syncs()[0])
+        beside_a_hang = len(waits_while_leaders_syncs(errno=0, delay_ms=8000)[0])
         c.kill(*nodes)
         c.run("local", "up")
         stop.set()

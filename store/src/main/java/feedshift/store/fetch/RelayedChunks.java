@@ -103,8 +103,9 @@ final class RelayedChunks {
         StoreApi.RELAY,
         (node, query) -> {
           if (query.shards().length == 0) {
-            return CompletableFuture.completedFuture(
-                new Changes(query.from(), new byte[0], List.of(), List.of(), 0));
+            // A probe passes through the loop, or a relay whose loop hangs would be asked again.
+            return CompletableFuture.supplyAsync(
+                () -> new Changes(query.from(), new byte[0], List.of(), List.of(), 0), loop);
           }
           DcState.requireLineage(query.lineage(), lineage.getAsLong());
           Request request = new Request(node, query, host.nanoTime(), new CompletableFuture<>());

@@ -206,6 +206,16 @@ class RelaysTest {
   }
 
   @Test
+  void aNodeWhoseLoopHangsOnItsDiskIsWaitedForOnce() {
+    startAll();
+    world.runFor(Duration.ofSeconds(2));
+    world.disk(LOG_NODES + ODD).setHung(true);
+    replays[ODD].loop.execute(world.disk(LOG_NODES + ODD)::sync);
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(16));
+    assertSent(WITHOUT_ONE_RELAY);
+  }
+
+  @Test
   void aNodeThatIsCutOffFromTheLogHoldsNobodyUp() {
     startAll();
     world.runFor(Duration.ofSeconds(2));

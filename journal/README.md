@@ -125,6 +125,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [flow-control](flow-control.md) | one price list for the stores' time |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [hot-set](hot-set.md) | gateways hold the newest posts exactly, so most pages skip the gather |
+| [fewer-messages](fewer-messages.md) | calls are tied only while replicas stall, and why the log's leader is not asked alone |
 | [weights](weights.md) | gateways ask for a share of the requests by how late they run, and the kinds help each other |
 | [starved-machines](starved-machines.md) | traffic leaves starved gateways and store copies, and writes have gateways of their own |
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |

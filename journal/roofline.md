@@ -1,6 +1,6 @@
 # The limits of a page, a write and an event
 
-Current, for release 0.7.0. Each table sets what the machines allow beside what the code costs. The limits are arithmetic on
+Current, for release 0.7.0, and for 0.11.0 where it says so. Each table sets what the machines allow beside what the code costs. The limits are arithmetic on
 the small virtual machines of the full-scale runs: a round trip takes 1.5 ms at the median, a sync 1 ms, and a packet about 50 µs of CPU on each side.
 [The move has its own](move-pipeline.md).
 
@@ -15,6 +15,17 @@ the small virtual machines of the full-scale runs: a round trip takes 1.5 ms at 
 
 The two releases ran on different machines on different days, so only the pattern is sure. The median is still twice that of bare messages, and the tail is no longer in the gather.
 [The run](runs/first-trial-of-the-hot-set.md) says where it is.
+
+The next table is of 0.11.0, for a page from the hot set at 2,500 a second on one gateway, on one machine. The limit allows one call for the row, two for own writes, and two to control in each 2 ms.
+Serving a trivial call costs about 60 µs there, and making one 20. [The method](fewer-messages.md) is in its own entry.
+
+| for one page | limit | 0.9.3 | 0.11.0 |
+| --- | --- | --- | --- |
+| the gateway's messages | 6.8; five would need a clock, or writes that wait for control | 11.4 | 6.7 |
+| wake-ups in the cluster | about 2, if all calls left once in 2 ms | 7.1 | 4.2 |
+| the cluster's CPU, against 0.9.3's | 0.25 for the page's own work, and 0.69 with a packet for each of those calls | 1 | 0.67, and 0.78 with no injected latency |
+
+So the calls are at their limit, and only sharing more packets can lower the cost, which delays pages.
 
 ## A write
 

@@ -22,6 +22,14 @@ The schedule is now cut into **stints** of a quarter of a second for each lane. 
 
 Each lane looks at the clock at least every 5 ms, and adds up the time by which it was over 3 ms late. So a machine that sends nothing still knows whether it is starved. It forgets half of that in two seconds, since it is less late without its load.
 The leader plans three stints ahead, so a machine is relieved about a second after it begins to starve. That second stays in the figures.
+Nothing is passed on in the warm-up. A machine with cold code runs late, and would otherwise pass its share on and stay cold.
+
+`bench --starve load` ran once with each generator, against the same nodes, at 400 pages a second. Its 36 processes overloaded the eight cores that they had, so the pages' times say nothing. Neither run had a wrong answer or a failed call.
+
+| generator | the starved machines passed on | the worst machine's lag at p99 | pages and events a second |
+| --- | --- | --- | --- |
+| 0.10.0 | nothing | 43 ms | 402, 150 |
+| now | all of their share, and the others none | 9 ms | 400, 150 |
 
 ## A lighter generator
 
@@ -34,6 +42,8 @@ These are from a trial on 6846099f, at 1,600 pages a second, three times each.
 | a scanner for pages of the usual form | 169, 177, 184 | 3.2 | Kept |
 | native epoll's timer, in place of a thread that wakes each loop | 237, 185, 182 | 1.4 | Kept |
 | both | 150, 131, 140 | 1.5 | The schedule's lag fell from 1.9 to 0.7 ms at p99 |
+
+As released, at 2,500 pages a second and beside 0.10.0's generator on the same cores, a page took 137 to 180 µs against 219 to 272, and 1.2 wake-ups against 2.8.
 
 I would rather have kept one parser, as [load-generator](load-generator.md) chose, so I first tried to tune Jackson. These are µs of CPU for a page of 25 KB, in five alternating rounds on a busy machine.
 

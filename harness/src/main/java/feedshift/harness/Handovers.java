@@ -110,7 +110,9 @@ final class Handovers implements AutoCloseable {
     List<Share> lanes = drivers.stream().map(driver -> driver.lane.share()).toList();
     toLeader.accept(new Message(new Condition(part, late, lanes), null, null));
     long stint = now() / Stint.NANOS + STINTS_AHEAD;
-    if (stint > plannedStint) {
+    // A machine that sent nothing in the warm-up would come back with cold code.
+    long warmUpEnd = TimeUnit.SECONDS.toNanos(drivers.getFirst().lane.plan().warmUpS());
+    if (stint > plannedStint && stint * Stint.NANOS >= warmUpEnd) {
       plannedStint = stint;
       machines.values().removeIf(heard -> now() - heard.at > OLD_NEWS_NANOS);
       Relief.plan(machines.values().stream().map(Heard::condition).toList(), stint)

@@ -58,7 +58,7 @@ class HandoversTest {
   void everyEventIsSentThoughAStarvedMachinePassesItsShareOn() throws IOException {
     PlanOptions options = new PlanOptions();
     new CommandLine(options)
-        .parseArgs("--fraction=0.00004", "--rate-factor=50", "--page-factor=20");
+        .parseArgs("--fraction=0.00004", "--rate-factor=50", "--page-factor=20", "--warm-up-s=1");
     Plan plan = options.plan();
     Workload workload =
         new Workload(1, plan.scale(), List.of(new Round(1_800_000_000_000L, 300, 100, true)));

@@ -77,7 +77,9 @@ The proposed cure was that a new leader records its term at a majority of contro
 Suppose a split leaves the old leader, control and one gateway on one side, and the other two replicas and another gateway on the other. The two elect a leader and take a write. A read on the first side hears only from the old leader and control, and neither can know of that write.
 So either the write must wait, or the read must hear from a second replica, or a clock must end the old leader's term. We promise the first not to happen, and never depend on the last.
 
-The leader could ask a follower in the gateway's place, once for many reads. That saves the gateway two messages, but the cluster little, and puts two round trips in a row. Using the replies to its appends instead would make pages wait for syncs. I built neither, so the simulation has no such procedure to catch.
+The leader could ask a follower in the gateway's place, once for many reads. That saves the gateway two messages, but the cluster little, and puts two round trips in a row. Using the replies to its appends instead would make pages wait for syncs. I built neither.
+
+`UntiedReadsTest` makes that split in the simulation, through a gateway that has become calm. The write is taken without control, and the read gets 503. With one replica trusted alone, as in the trial, the read gives a page without the write, and the test fails.
 
 ## What is left
 
@@ -90,4 +92,4 @@ The gateway is now three fifths of the cost, and its profile is flat: 13% for se
 | a busy loop wakes only once a millisecond | A tenth to a sixth less CPU, for 2 ms more at the median |
 | the row's call leaves with the fetch too | Not built. It would be free without the injected latency, and with it add 1 ms to the median |
 
-The simulation's gateways make too few calls to become calm. It meets untied calls only where a replica has a flaw, or behind hubs.
+In the simulation's random runs, gateways make too few calls to become calm. Those runs meet untied calls only where a replica has a flaw, or behind hubs.

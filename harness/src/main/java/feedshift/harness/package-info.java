@@ -15,7 +15,8 @@
  *       RowNodes}.
  *   <li>A run: the {@link Loader} sends the history. Then the {@link Script} has the {@link Mover}
  *       take each {@link Phase} under {@link Traffic}, whose every {@link Lane} has {@link
- *       LiveWrites}, {@link LiveReads} and {@link Probes}. A {@link LaneDriver} sends them, one {@link Stint} at a time.
+ *       LiveWrites}, {@link LiveReads} and {@link Probes}. A {@link LaneDriver} sends them, one
+ *       {@link Stint} at a time.
  *   <li>HTTP: a {@link Client} spreads each {@link Request} over {@link GatewayPool}s, and {@link
  *       Admin} makes the operator's calls.
  *   <li>Checks: {@link PageRules}, {@link OwnWrites}, {@link Partitions}, {@link Floors} and {@link
@@ -23,7 +24,8 @@
  *       the {@link Model}. All count in {@link Findings}.
  *   <li>Figures: {@link Measurements}, {@link Reasons}, {@link NodeWatch} and {@link Usage} become
  *       the {@link Report} and the {@link Timeline}.
- *   <li>Several load machines form a {@link Team}, and several rounds share a {@link RunState}. By {@link Handovers}, a starved machine gets {@link Relief} from the others.
+ *   <li>Several load machines form a {@link Team}, and several rounds share a {@link RunState}. By
+ *       {@link Handovers}, a starved machine gets {@link Relief} from the others.
  * </ul>
  */
 package feedshift.harness;

@@ -20,10 +20,10 @@ public final class DigestDraft implements AutoCloseable {
   private final SharedReferences shared = new SharedReferences();
 
   public DigestDraft(List<Table> tables, Workspace space, ScanMeter meter) {
-    this.tables = tables.stream().filter(table -> !table.equals(FeedTables.SHARED_POSTS)).toList();
+    this.tables = Digest.digested(tables).toList();
     this.space = space;
     this.meter = meter;
-    hasSharedRows = this.tables.size() < tables.size();
+    hasSharedRows = tables.contains(FeedTables.SHARED_POSTS);
     sums = new Sums<>(Digest::new, space);
     sums.reserve(Digest.bucketsOf(tables));
   }
@@ -31,13 +31,13 @@ public final class DigestDraft implements AutoCloseable {
   /** Reads the earlier version. */
   public void begin(Snapshot before) {
     TableScan scan = new TableScan(before, sums, space.pacer(), meter, shared);
-    tables.forEach(table -> scan.add(table, row -> Digest.bucketOf(table, row)));
+    tables.forEach(table -> scan.add(table, Digest.bucketsFor(table)));
   }
 
   /** Returns what {@link Digest#of} would for the later version. The caller closes the sums. */
   public Sums<Digest> complete(Changes changes) {
     TableScan scan = new TableScan(changes.after(), sums, space.pacer(), meter, shared);
-    tables.forEach(table -> scan.addChanges(changes, table, row -> Digest.bucketOf(table, row)));
+    tables.forEach(table -> scan.addChanges(changes, table, Digest.bucketsFor(table)));
     if (hasSharedRows) {
       scan.readSharedRows();
     }

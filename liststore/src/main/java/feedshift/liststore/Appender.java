@@ -5,6 +5,7 @@ import feedshift.engine.Touches;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.feeds.Chunk;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives keys their new blocks. A row's links grow with their age, so a row has only a few. Joining
@@ -37,6 +38,7 @@ final class Appender {
   private final long[] hashes = new long[Touches.BATCH];
   private final KeysAhead ahead;
   private long voids;
+  private volatile @Nullable ChangedKeys changed;
 
   /**
    * {@code onMarkers} gets each feed that is given markers, which may void any of its entries, or
@@ -57,6 +59,10 @@ final class Appender {
   /** The sum of all feeds' {@link Blocks#voids}. */
   long voids() {
     return voids;
+  }
+
+  void noteChangesIn(ChangedKeys keys) {
+    changed = keys;
   }
 
   long replacedEntries() {
@@ -95,6 +101,10 @@ final class Appender {
       blocks.free(block);
     }
     blocks.stamp(newest, top, version);
+    ChangedKeys keys = changed;
+    if (keys != null) {
+      keys.note(table.id(), top, newest);
+    }
     if (at < 0) {
       index.put(hash, newest);
     } else {

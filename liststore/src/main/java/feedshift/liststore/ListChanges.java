@@ -9,6 +9,7 @@ import feedshift.runtime.Pacer;
 import feedshift.views.digest.Changes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * The blocks that two open versions do not share. A block never changes, and none of theirs is
@@ -25,16 +26,19 @@ final class ListChanges implements Changes {
   }
 
   private final Blocks blocks;
-  private final Index[] tables;
+  private final IntFunction<int[]> changed;
+  private final KeysAhead ahead;
   private final ListSnapshot before;
   private final ListSnapshot after;
   private final Parts older;
   private final Parts newer;
   private final LongArrayList columns = new LongArrayList();
 
-  ListChanges(Blocks blocks, Index[] tables, ListSnapshot before, ListSnapshot after) {
+  /** Takes what gives a table's changed keys, as in {@link ChangedKeys}. */
+  ListChanges(Blocks blocks, IntFunction<int[]> changed, ListSnapshot before, ListSnapshot after) {
     this.blocks = blocks;
-    this.tables = tables;
+    this.changed = changed;
+    ahead = new KeysAhead(blocks.pages);
     this.before = before;
     this.after = after;
     older = new Parts(blocks);
@@ -78,32 +82,34 @@ final class ListChanges implements Changes {
   }
 
   private void scanKeys(Table table, Pacer pacer, KeySink out) {
-    Index index = tables[table.id()];
-    for (long hash = 0; hash < Index.END; ) {
-      long bucket = index.bucket(hash);
-      for (int at = 0; at < Index.slots(bucket); at++) {
-        if (at % Touches.BATCH == 0) {
-          touchHeads(index, bucket, at);
-          pacer.step();
-        }
-        int newest = (int) index.slot(bucket, at);
-        int was = blocks.asOf(newest, before.version);
-        int is = blocks.asOf(newest, after.version);
+    int[] keys = changed.apply(table.id());
+    for (int from = 0; from < keys.length; from += Touches.BATCH) {
+      int to = Math.min(keys.length, from + Touches.BATCH);
+      touch(table, keys, from, to);
+      pacer.step();
+      for (int at = from; at < to; at++) {
+        long row = blocks.row(keys[at]);
+        int was = blocks.asOf(keys[at], before.version);
+        int is = after.find(table, row, blocks.column(table, keys[at]));
         if (was != is) {
-          out.add(blocks.row(was == 0 ? is : was), was, is);
+          out.add(row, was, is);
         }
       }
-      hash += Index.span(bucket);
     }
   }
 
-  private void touchHeads(Index index, long bucket, int from) {
+  /** Reads the starts of some keys' blocks together, since each is a cache miss. */
+  private void touch(Table table, int[] keys, int from, int to) {
     long sum = 0;
-    for (int at = from; at < Math.min(Index.slots(bucket), from + Touches.BATCH); at++) {
-      int block = (int) index.slot(bucket, at);
-      sum += block == 0 ? 0 : blocks.pages.touch(block, Blocks.BELOW);
+    for (int at = from; at < to; at++) {
+      sum += blocks.pages.touch(keys[at], 0) + blocks.pages.touch(keys[at], Blocks.BELOW);
     }
     Touches.keep(sum);
+    Index index = after.index(table);
+    for (int at = from; at < to; at++) {
+      ahead.add(index, index.hash(blocks.row(keys[at]), blocks.column(table, keys[at])));
+    }
+    ahead.touch();
   }
 
   /** Opens a row's links in both versions, and returns how many of the oldest they share. */

@@ -2,6 +2,7 @@ package feedshift.store.verify;
 
 import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
+import feedshift.liststore.ChangedKeys;
 import feedshift.liststore.ListStore;
 import feedshift.store.copies.ShardReplica;
 import feedshift.views.digest.Digest;
@@ -10,7 +11,6 @@ import feedshift.views.digest.ScanMeter;
 import feedshift.views.digest.Sums;
 import feedshift.views.sort.Workspace;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -27,7 +27,7 @@ final class HeadStart {
   final ShardReplica copy;
   final ScanMeter meter = new ScanMeter();
   private final ListStore store;
-  private final Snapshot pinned;
+  private final ChangedKeys changed;
   private final DigestDraft draft;
   private boolean isReading;
   private boolean isFreed;
@@ -37,18 +37,23 @@ final class HeadStart {
   HeadStart(ShardReplica copy, List<Table> tables, Function<BooleanSupplier, Workspace> spaces) {
     this.copy = copy;
     store = (ListStore) copy.store;
-    pinned = Objects.requireNonNull(store.pin(store.version()));
+    changed = store.trackChanges();
     draft = new DigestDraft(tables, spaces.apply(() -> isDropped), meter);
   }
 
   /** Reads the pinned version, on a background thread. */
   void scan() {
-    draft.begin(pinned);
+    draft.begin(changed.pinned());
   }
 
   /** Completes the digest for a later version, on a background thread. */
   Sums<Digest> complete(Snapshot later) {
-    return draft.complete(store.changes(pinned, later));
+    return draft.complete(changed.until(later));
+  }
+
+  /** False for a cut that the copy had passed when this began. */
+  boolean reaches(Snapshot version) {
+    return changed.reaches(version);
   }
 
   boolean isReading() {
@@ -79,14 +84,14 @@ final class HeadStart {
   void handOver() {
     isReading = false;
     isFreed = true;
-    pinned.close();
+    changed.close();
   }
 
   void drop() {
     isDropped = true;
     if (!isReading && !isFreed) {
       isFreed = true;
-      pinned.close();
+      changed.close();
       draft.close();
     }
   }

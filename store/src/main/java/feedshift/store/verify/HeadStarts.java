@@ -1,6 +1,7 @@
 package feedshift.store.verify;
 
 import feedshift.core.api.ControlApi.ShardPlan;
+import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
 import feedshift.runtime.Loop;
 import feedshift.store.apply.ApplyBatch;
@@ -73,6 +74,7 @@ final class HeadStarts {
     return plan.digestsAhead()
         && plan.verifyCut() == 0
         && copy.appliedCut() >= 0
+        && copy.step == null
         && !tried.get(copy.shard);
   }
 
@@ -112,11 +114,16 @@ final class HeadStarts {
     return one == null || one.head.isDropped() || !one.head.copy.equals(copy) ? null : one.head;
   }
 
-  /** The caller must then complete it, or drop it. */
-  @Nullable HeadStart take(ShardReplica copy) {
+  /** The one that can be completed for a version. The caller must do that, or drop it. */
+  @Nullable HeadStart take(ShardReplica copy, @Nullable Snapshot version) {
     HeadStart head = of(copy);
-    if (head != null) {
-      begun.remove(copy.shard);
+    if (head == null) {
+      return null;
+    }
+    begun.remove(copy.shard);
+    if (version == null || !head.reaches(version)) {
+      head.drop();
+      return null;
     }
     return head;
   }

@@ -11,7 +11,7 @@ Read these first. Most other entries refine one of them.
 2. **A partition's leader decides what is a repeat,** before the event enters the log: [identities-at-the-leader](identities-at-the-leader.md).
 3. **A restarted replica does not trust its disk** until its peers have answered, since that disk may be an old copy: [restart-rule](restart-rule.md).
 4. **Data names the history that it belongs to.** A data center whose data is short or foreign stops, and the other refills it: [lineage-and-refill](lineage-and-refill.md), [refill-begins-at-its-source](refill-begins-at-its-source.md).
-5. **A move replays the log on every replica,** while a repair copies a sibling's files: [replay-or-ship](replay-or-ship.md).
+5. **A move replays the log on every replica,** while a repair copies a sibling's files. So does the third copy of a move on one machine, which [follows the cutover](third-copy.md): [replay-or-ship](replay-or-ship.md).
 6. **Row copies serve only once they are verified and tried.** They are compared at one cut and carry real reads as shadows, and each shard is verified again every day: [shadow-reads](shadow-reads.md), [limits-of-verification](limits-of-verification.md).
 7. **No event is heavy.** Past a budget, a feed refers to an author's posts and does not copy them: [references](references.md).
 8. **Gateways keep an exact copy of the newest posts,** so most pages need no gather: [hot-set](hot-set.md), [read-path](read-path.md).
@@ -62,7 +62,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [cuts-and-epochs](cuts-and-epochs.md) | one record at a time makes cuts and changes stores |
 | [cutover-guard](cutover-guard.md) | control sends shards back by itself. Its waves are replaced by shadow reads |
 | [shadow-reads](shadow-reads.md) | row copies carry a shard's reads as shadows before they get it |
-| [early-digests](early-digests.md) | the cut to verify is named during the fetch, and a late copy is compared with the digest that passed |
+| [early-digests](early-digests.md) | a held move's cut is named during the fetch |
+| [digests-ahead](digests-ahead.md) | list copies are read during the build, and at the cut only where they have changed |
+| [third-copy](third-copy.md) | a shard cuts over on two row copies, and the third is compared with a list copy later |
 | [forecast](forecast.md) | one model of the work left gives the plan and the time left |
 | [leader-memory](leader-memory.md) | what a leader knows is recorded, heard again, or a timer that may restart |
 | [waits](waits.md) | `--wait` succeeds on evidence, and ends when control says that it is blocked |

@@ -1,6 +1,7 @@
 # Digesting during the build
 
 Current for held moves. [A move that goes straight on](bugs/copy-goes-wrong-before-its-cutover.md) now names its cut once the copies are live, and a hold ends with another verification.
+Its list copies are [read ahead](digests-ahead.md) in another way. The wait for a third copy, and how a late one is verified, are replaced by [third-copy](third-copy.md).
 
 On separate machines, at a quarter of the data, the row copies were built after 45 s and the last cutover came at 135 s. A paced list digest took 8 s for
 580 MiB, which is 90 s for a node at full scale, and began only when the row copies were live. A verification that went without a slower copy was then

@@ -42,3 +42,21 @@ It is the model's work that is left, at the speed of about the last half of the 
 
 `ForecastTest` holds the figure within a factor of two from the first fifth on, under paces that swing by up to ten times or change for good by two fifths. No estimate can foresee a
 larger lasting change. The operator's limit is known, so it takes effect at once.
+
+## Progress
+
+The percentage was the replays' mean. In a move of 203 s on busy hosts it had passed 94% after 97 s, since it knew neither the slowest copy nor the digests.
+
+| option | verdict |
+| --- | --- |
+| The model's work that is done | It is wrong by as much as the model's stages are. It is used only to begin, as under a new leader or after a pause |
+| The time so far, over that and the time left | It falls whenever the time left grows |
+| Each period closes its share of the gap to 1, by the time left | Chosen. It never falls, and is linear while the time left is true |
+
+Since [two copies are enough](third-copy.md), the model and each shard's own `progress` go by its two foremost copies. `bench` reports what was shown beside the truth, in `stages`. This is a local move of 45 s at 0.005 of the full size, on eight cores of a busy machine:
+
+| true progress | 0.1 | 0.2 | 0.3 | 0.4 | 0.5 | 0.6 | 0.7 | 0.8 | 0.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| shown | 0.12 | 0.24 | 0.38 | 0.47 | 0.54 | 0.62 | 0.71 | 0.85 | 0.95 |
+| true time left, s | 40 | 36 | 31 | 27 | 22 | 18 | 13 | 9 | 4 |
+| shown, s | 32 | 25 | 23 | 29 | 31 | 21 | 11 | 4 | 4 |

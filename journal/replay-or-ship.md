@@ -2,6 +2,7 @@
 
 A row copy can be replayed from the log, or made from the files of a sibling, which is another node with a copy of that shard.
 **In a move, each replica replays for itself. Once the row store serves a shard, a new copy comes from a sibling's files.**
+Since 0.11.0, that includes the [third copy](third-copy.md) of a large move on one machine.
 
 ## A move replays
 

@@ -25,6 +25,7 @@ If the list copy is lost, the row copies are first compared with each other. Hav
 
 It costs time. A move that goes straight on no longer overlaps the list nodes' digests with the build, which is about 24 s at full scale by [the forecast's rates](../forecast.md). A `cutover` after a hold takes one more verification.
 A takeover from a lost list copy takes one more row digest.
+Since 0.11.0, list copies are [read ahead](../digests-ahead.md), which wins that overlap back.
 
 What a copy applies between that last cut and the cutover is still not compared, like all that it applies afterwards. Row copies that share relays still take over after 30 s without a list copy, since the other choice is an outage without end.
 

@@ -1,0 +1,70 @@
+# Cutting over on two copies
+
+Current.
+
+## The problem
+
+Every shard waited for its slowest copy, and all shards for the slowest shard.
+
+| run | what it showed |
+| --- | --- |
+| 0.9.3 on 206 cores, with busy hosts | Eight of nine row nodes had built their shards after 91 s, and the ninth after 129. The cutover came after 203 s. Shards that had been verified meanwhile were digested again |
+| 0.10.0 at full scale, a move of 187 s | Nine in ten row nodes had ended their build after 139 s, and the last after 163. It had lost 14% of its cores to its host. The others stood idle for 25 s |
+| 0.10.0 at `box` | Six copies put 20 GB on one disk, which takes about 8 GB quickly and then a third as fast. No setting of the throttle gave both a short move and quick writes |
+
+Control could already go without a copy. But it first waited for a third of the replay's time, and for 20 s at least, so that hardly ever happened.
+
+## Separate machines: leave the slowest behind
+
+All three copies are built, since nobody knows beforehand which machine will be starved. The wait for the third is now 3 s, or a thirtieth of the others' time.
+In control's model, a row node at half speed lengthens a move of 75 s by under a tenth (`ThirdCopyTest`). One with a replay of 80 s beside two of 30 s ends after 45 s, and took 62 (`ParticipantsTest`).
+
+No wait at all was not tried. A copy that is a second late would then cost a verification of its own, and small moves would seldom end whole.
+
+### How the late copy is verified
+
+Until now, a late copy stopped at the cut that had passed, digested it, and was compared with that digest. The rest of its catch-up was never compared.
+That is the hole of [copy-goes-wrong-before-its-cutover](bugs/copy-goes-wrong-before-its-cutover.md) again, and with a short wait it would have been the usual case.
+
+| option | verdict |
+| --- | --- |
+| The digest that passed | Kept only for a copy that had caught up when the cut was named, and was slow to digest it |
+| A whole verification at a later cut | It reads both serving copies again, just after they have taken the reads. At `box` that is 11 GB more, by arithmetic |
+| The late copy and one serving sibling | Half of that. But siblings share their code and their relays, and a shipped copy its very files |
+| The late copy and a list copy | Chosen. The list copy is idle after the cutover, needs no disk, and is the only independent witness |
+
+One vote against one decides nothing. Control's usual rule would bar both sides for it, which is an outage. So this narrow verification can only pass, and on any difference all copies are compared.
+
+The plan tells the other copies to skip the cut. Only the leader knows whom it has excused, so a new leader names another cut. A leader of 0.10.0 would wait for those copies for ever, so nobody is excused until the cluster has recorded 0.11.0.
+
+A slow list copy is left behind in the same way, where a shard has several. It goes on digesting, and is compared with the digest that passed. The record has one bit for all list copies, so a new leader has it verified again.
+
+## One machine: build two, and ship the third
+
+Three builds on one machine end together, so leaving the slowest behind gains nothing. A large move there makes only two nodes holders. After the cutover, the third is an empty seat like any other,
+and gets a sibling's files. That needs no fetch and no sort, and [replay-or-ship](replay-or-ship.md)'s objections do not apply: the cores are not idle, and the shard has two builds and a list copy.
+
+On eight cores of a busy machine, a move at 0.005 of the full size cut over after 45 s, and was whole after 59.
+
+- A small move builds all three. Its time is the trial's, so it would only lose a copy for a while. So does a held move, which is in no hurry.
+- Two builds have no slack. If one node dies, or trails the other by a fifth of the replay for 3 s, the third begins at once. It then starts from nothing, so in control's model a node at a tenth of its speed costs such a move up to half more.
+  A node that is slow only in its digests is waited for.
+- **A wrong guess:** the gap first counted at once. Progress comes in leaps, so the simulation's short moves called the third copy in on most seeds.
+- Each shipped shard catches up by itself, so the third node makes a small replay every second or two. One replay for all would keep its digests from overlapping the copying. It was not tried.
+
+## `finish` waits
+
+It keeps the list copy until every seat has had a verified copy, also if that seat's node is dead. The shard is then `blocked`, and names the node. Going on without it after some seconds would have let a plain restart of the trailing node free the list copies.
+A second move still finishes beside a dead node, as it did, since its shards finish together.
+
+## All shards at once, or each by itself
+
+They still cut over together. Each by itself was not built, since it cannot shorten the move: that ends with the last shard either way. With three row nodes every node has every shard, and no node is tried until its last digest has ended.
+With more, an early shard would serve from nodes that then digest only one shard at a time.
+
+What the wait did cost was a second verification, because a passed one lapsed while other shards were still being built. It now stays good for up to a minute of that. What a copy applies in that minute is not compared, like all that it applies after the cutover.
+
+## Tests
+
+`ThirdCopyTest` steps control through each case. `TrailingCopyTest` gives a trailing copy three causes in the simulation, and meets each with kills, a rollback and a purge. It also plants a bug that drops one step of the new copy.
+Seeds with a 5 in the place of the hundreds have their row nodes on one machine. `chaos` has the fault `trailing_copy`, and `faults/verification/third_copy_goes_wrong_in_its_catch_up.py` garbles a text on real processes.

@@ -11,7 +11,7 @@ Read these first. Most other entries refine one of them.
 2. **A partition's leader decides what is a repeat,** before the event enters the log: [identities-at-the-leader](identities-at-the-leader.md).
 3. **A restarted replica does not trust its disk** until its peers have answered, since that disk may be an old copy: [restart-rule](restart-rule.md).
 4. **Data names the history that it belongs to.** A data center whose data is short or foreign stops, and the other refills it: [lineage-and-refill](lineage-and-refill.md), [refill-begins-at-its-source](refill-begins-at-its-source.md).
-5. **A move replays the log on every replica,** while a repair copies a sibling's files: [replay-or-ship](replay-or-ship.md).
+5. **A move replays the log on every replica,** while a repair copies a sibling's files. So does the third copy of a move on one machine, which [follows the cutover](third-copy.md): [replay-or-ship](replay-or-ship.md).
 6. **Row copies serve only once they are verified and tried.** They are compared at one cut and carry real reads as shadows, and each shard is verified again every day: [shadow-reads](shadow-reads.md), [limits-of-verification](limits-of-verification.md).
 7. **No event is heavy.** Past a budget, a feed refers to an author's posts and does not copy them: [references](references.md).
 8. **Gateways keep an exact copy of the newest posts,** so most pages need no gather: [hot-set](hot-set.md), [read-path](read-path.md).
@@ -62,7 +62,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [cuts-and-epochs](cuts-and-epochs.md) | one record at a time makes cuts and changes stores |
 | [cutover-guard](cutover-guard.md) | control sends shards back by itself. Its waves are replaced by shadow reads |
 | [shadow-reads](shadow-reads.md) | row copies carry a shard's reads as shadows before they get it |
-| [early-digests](early-digests.md) | the cut to verify is named during the fetch, and a late copy is compared with the digest that passed |
+| [early-digests](early-digests.md) | a held move's cut is named during the fetch |
+| [digests-ahead](digests-ahead.md) | list copies are read during the build, and at the cut only where they have changed |
+| [third-copy](third-copy.md) | a shard cuts over on two row copies, and the third is compared with a list copy later |
 | [forecast](forecast.md) | one model of the work left gives the plan and the time left |
 | [leader-memory](leader-memory.md) | what a leader knows is recorded, heard again, or a timer that may restart |
 | [waits](waits.md) | `--wait` succeeds on evidence, and ends when control says that it is blocked |
@@ -119,11 +121,14 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 
 | entry | decision |
 | --- | --- |
+| [mutes-and-blocks](mutes-and-blocks.md) | the fan-out takes a mute for an unfollow, and a filter in every shard spares other viewers a call |
 | [streams](streams.md) | a position in the stream is a session, and watchers of counters share ordinary reads |
 | [overload](overload.md) | budgets in bytes and time, and refusals that are paced |
 | [flow-control](flow-control.md) | one price list for the stores' time |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [hot-set](hot-set.md) | gateways hold the newest posts exactly, so most pages skip the gather |
+| [fewer-messages](fewer-messages.md) | calls are tied only while replicas stall, and why the log's leader is not asked alone |
+| [weights](weights.md) | gateways ask for a share of the requests by how late they run, and the kinds help each other |
 | [starved-machines](starved-machines.md) | traffic leaves starved gateways and store copies, and writes have gateways of their own |
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
@@ -162,6 +167,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | --- | --- |
 | [roofline](roofline.md) | the limits of a page, a write and an event, beside what they cost |
 | [fault-scripts-in-ci](fault-scripts-in-ci.md) | CI runs a fixed set of scripts, chosen by harm |
+| [starved-load-machines](starved-load-machines.md) | a starved load machine passes its share on, and the generator is lighter |
 | [busy-hosts](busy-hosts.md) | bench takes cores from local processes, as busy hosts do |
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
 | [history-checker](history-checker.md) | judging the promises from what clients saw |
@@ -202,6 +208,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [runs-of-0.6.1](runs-of-0.6.1.md) | every run of 0.6.1 on one machine, beside 0.6.0 |
 | [runs/checks-of-0.10.0](runs/checks-of-0.10.0.md), [runs/second-check-of-0.10.0](runs/second-check-of-0.10.0.md) | two independent tests of 0.10.0's fixes, and what they did not reach |
 | [runs/cost-of-0.10.0](runs/cost-of-0.10.0.md), [runs/ci-of-0.10.0](runs/ci-of-0.10.0.md) | its runs on one machine beside 0.9.3, and its CI runs |
+| [runs/where-the-time-goes-in-0.10.0](runs/where-the-time-goes-in-0.10.0.md) | each stage of a move at full scale against its limit, and why the last machines were last |
 | [promises-of-0.6.1](promises-of-0.6.1.md), [promises-of-0.9.3](promises-of-0.9.3.md) | each promise, how it was checked, and the result |
 | [runs-of-0.6.0](runs-of-0.6.0.md) | every run of 0.6.0 on one machine, beside earlier releases |
 | [runs-of-0.4.0](runs-of-0.4.0.md) | every run of 0.4.0, and the checks of its promises |

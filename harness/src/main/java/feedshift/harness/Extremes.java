@@ -33,6 +33,9 @@ record Extremes(int posts, int factor) {
   /** A user with many followers, and a restaurant with a review by each of them. */
   static final long POPULAR = 7;
 
+  /** Has muted every admirer, and blocked all but the first, who is the last in each list. */
+  static final long RECLUSE = 8;
+
   static final long FIRST_ADMIRER = 100;
   static final int ADMIRERS_RATING = 4;
   static final int FEW_POSTS = 200;
@@ -42,6 +45,9 @@ record Extremes(int posts, int factor) {
   private static final long SCRAMBLER = 982_451_653;
 
   private static final int POSTS_PER_REQUEST = 5000;
+
+  /** Each has up to three events, and a request holds 10,000. */
+  private static final int USERS_PER_REQUEST = 3000;
 
   int postsOf(long author) {
     return author == PROLIFIC || author == TIED ? posts : FEW_POSTS;
@@ -62,7 +68,22 @@ record Extremes(int posts, int factor) {
             event(user, 1, EPOCH, "follow", "\"user\":" + POPULAR)
                 + event(user, 2, EPOCH, "review", review)
                 + event(user, 3, EPOCH, "like", "\"post\":{\"author\":" + TIED + ",\"id\":1}"))
-        .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
+        .gather(Gatherers.windowFixed(USERS_PER_REQUEST))
+        .map(lines -> String.join("", lines));
+  }
+
+  /** Request bodies with the recluse's mutes and blocks. */
+  Stream<String> restrictions() {
+    return LongStream.range(FIRST_ADMIRER, FIRST_ADMIRER + admirers())
+        .mapToObj(user ->
+            event(RECLUSE, 2 * user, EPOCH, "mute", "\"user\":" + user)
+                + event(
+                    RECLUSE,
+                    2 * user + 1,
+                    EPOCH,
+                    user == FIRST_ADMIRER ? "unblock" : "block",
+                    "\"user\":" + user))
+        .gather(Gatherers.windowFixed(USERS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }
 

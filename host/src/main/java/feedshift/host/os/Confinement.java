@@ -1,82 +1,96 @@
 package feedshift.host.os;
 
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Keeps a process, or only its optimizing compiler, to a quarter of a shared machine's cores. No
- * priority reaches a collector or a compiler, since an ordinary user could not raise it again. And
- * on a nearly full machine the kernel stops looking for a free core for each thread that wakes. See
- * journal/idle-move.md. Safe on any thread.
+ * Keeps a move to a part of a shared machine's cores. On a nearly full machine the kernel stops
+ * looking for a free core for each thread that wakes, whatever the priority of the others. And no
+ * priority reaches a collector or a compiler, since an ordinary user could not raise it again.
+ *
+ * <p>So idle threads have a third of the cores, and other confined threads a further quarter.
+ * Requests run on those too, and take about half. See journal/idle-move.md. Safe on any thread.
  */
 public final class Confinement {
-  private static final int PART = 4;
+  private static final double IDLE_PART = 1.0 / 3;
+  private static final double OTHERS_PART = 1.0 / 4;
 
   /** On a smaller machine, a part would leave most of the idle time unused. */
   private static final int LEAST_CORES = 16;
 
-  private final int place;
+  private final BitSet all;
+  private final BitSet ofIdleThreads;
+  private final BitSet ofOthers;
 
-  /** The cores that the process had before, while it is confined. */
-  private @Nullable BitSet before;
+  /** The threads that stay on their cores for good. */
+  private final Set<Integer> settled = ConcurrentHashMap.newKeySet();
 
-  private boolean isCompilerConfined;
+  private boolean isConfined;
   private boolean hasEnded;
 
-  /** Processes that name the same cluster get the same cores. */
+  /** Divides the caller's cores. Processes that name the same cluster get the same parts. */
   public Confinement(String cluster) {
-    place = String.valueOf(cluster).hashCode();
+    this(Linux.allowedCores(), cluster.hashCode());
+  }
+
+  Confinement(BitSet all, int place) {
+    this.all = all;
+    ofOthers = partOf(all, place, 0, OTHERS_PART);
+    ofIdleThreads = partOf(all, place, OTHERS_PART, IDLE_PART);
   }
 
   /**
-   * Confines the compiler for good. A move's first second gives every node cold code at once, and
-   * their compilers together would fill the machine.
+   * Confines the optimizing compiler for good. A move's first second gives every node cold code at
+   * once, and their compilers together would fill the machine.
    */
-  public synchronized void confineCompiler() {
-    isCompilerConfined = true;
-    BitSet part = partOf(Linux.allowedCores(), place);
-    BackgroundPriority.compilerThreads().forEach(thread -> Linux.allowCores(thread, part));
+  public void confineCompiler() {
+    BackgroundPriority.compilerThreads().forEach(thread -> settle(thread, ofOthers));
   }
 
-  /** Confines the whole process, or ends that. */
-  public synchronized void set(boolean isConfined) {
-    if (isConfined && before == null && !hasEnded) {
-      before = Linux.allowedCores();
-      moveAllThreadsTo(partOf(before, place));
-    } else if (!isConfined && before != null) {
-      moveAllThreadsTo(before);
-      before = null;
-      if (isCompilerConfined) {
-        confineCompiler();
+  /** Confines the calling idle thread for good. */
+  public void confineIdleThread() {
+    settle(Linux.threadId(), ofIdleThreads);
+  }
+
+  private void settle(int thread, BitSet cores) {
+    settled.add(thread);
+    move(thread, cores);
+  }
+
+  /** Confines all other threads of the process, or ends that. */
+  public synchronized void set(boolean isWanted) {
+    if (isWanted != isConfined && !hasEnded) {
+      isConfined = isWanted;
+      // A new thread has its parent's cores, so the second pass gets those started in the first.
+      for (int pass = 0; pass < 2; pass++) {
+        Linux.threads()
+            .filter(thread -> !settled.contains(thread))
+            .forEach(thread -> move(thread, isWanted ? ofOthers : all));
       }
     }
   }
 
-  /** Gives the cores back for good, as before a new program takes the process over. */
+  /** Gives those threads their cores back for good, as before a new program takes over. */
   public synchronized void end() {
     set(false);
     hasEnded = true;
   }
 
-  static BitSet partOf(BitSet allowed, int place) {
-    int[] cores = allowed.stream().toArray();
-    if (cores.length < LEAST_CORES) {
-      return allowed;
+  private void move(int thread, BitSet cores) {
+    if (all.cardinality() >= LEAST_CORES) {
+      Linux.allowCores(thread, cores);
     }
-    int first = Math.floorMod(place, cores.length);
-    BitSet part = new BitSet();
-    for (int taken = 0; taken < cores.length / PART; taken++) {
-      part.set(cores[(first + taken) % cores.length]);
-    }
-    return part;
   }
 
-  /**
-   * A new thread has its parent's cores, so the second pass gets those started during the first.
-   */
-  private static void moveAllThreadsTo(BitSet cores) {
-    for (int pass = 0; pass < 2; pass++) {
-      Linux.threads().forEach(thread -> Linux.allowCores(thread, cores));
+  /** A share of the cores, after skipping another share of them from a place on. */
+  static BitSet partOf(BitSet all, int place, double skipped, double share) {
+    int[] cores = all.stream().toArray();
+    long first = (long) place + (int) (skipped * cores.length);
+    BitSet part = new BitSet();
+    for (int taken = 0; taken < (int) (share * cores.length); taken++) {
+      part.set(cores[Math.floorMod(first + taken, cores.length)]);
     }
+    return part;
   }
 }

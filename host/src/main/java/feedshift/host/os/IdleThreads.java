@@ -50,7 +50,7 @@ public final class IdleThreads implements Executor, AutoCloseable {
   private final Executor otherwise;
   private volatile long avoidedUntil = System.nanoTime();
 
-  public IdleThreads(Threads threads, int size, Executor otherwise) {
+  public IdleThreads(Threads threads, int size, Runnable setUp, Executor otherwise) {
     this.otherwise = otherwise;
     pool =
         threads.lazyPool(
@@ -58,6 +58,7 @@ public final class IdleThreads implements Executor, AutoCloseable {
             size,
             () -> {
               BackgroundPriority.idleThisThread();
+              setUp.run();
               accounts.set(new Account());
             });
   }

@@ -14,30 +14,34 @@ class ConfinementTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "4; 20; 0; {4, 5, 6, 7}",
-        "4; 20; -2; {4, 5, 18, 19}",
-        "0; 18; 2147483647; {1, 2, 3, 4}",
-        "2; 6; 1; {2, 3, 4, 5}"
+        "4; 20; 0; 0; {4, 5, 6, 7}",
+        "4; 20; 0; 0.25; {8, 9, 10, 11}",
+        "4; 20; -2; 0; {4, 5, 18, 19}",
+        "0; 18; 2147483647; 0.25; {5, 6, 7, 8}"
       })
-  void aLargeMachineGivesAQuarterOfTheAllowedCores(int from, int to, int place, String part) {
+  void aPartIsOfTheAllowedCores(int from, int to, int place, double skipped, String quarter) {
     BitSet allowed = new BitSet();
     allowed.set(from, to);
-    assertThat(Confinement.partOf(allowed, place)).hasToString(part);
+    assertThat(Confinement.partOf(allowed, place, skipped, 0.25)).hasToString(quarter);
   }
 
+  /** The kernel ignores cores that the machine lacks, so a small one can pass for a large one. */
   @Test
   void aThreadThatStartsMeanwhileGetsAllCoresBackForGood() throws Exception {
-    BitSet all = Linux.allowedCores();
-    Confinement confinement = new Confinement("a");
+    BitSet real = Linux.allowedCores();
+    BitSet all = (BitSet) real.clone();
+    all.set(4000, 4016);
+    BitSet part = Confinement.partOf(all, -3, 0, 0.25);
+    part.and(real);
+    Confinement confinement = new Confinement(all, -3);
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       confinement.set(true);
-      assertThat(thread.submit(Linux::allowedCores).get())
-          .isEqualTo(Confinement.partOf(all, "a".hashCode()));
+      assertThat(thread.submit(Linux::allowedCores).get()).isEqualTo(part);
 
       confinement.end();
       confinement.set(true);
 
-      assertThat(thread.submit(Linux::allowedCores).get()).isEqualTo(all);
+      assertThat(thread.submit(Linux::allowedCores).get()).isEqualTo(real);
     } finally {
       confinement.end();
     }

@@ -246,6 +246,11 @@ final class ViewHost implements Host {
   }
 
   @Override
+  public Executor diskMovers() {
+    return host.diskMovers();
+  }
+
+  @Override
   public MemorySegment diskBoard() {
     return host.diskBoard();
   }

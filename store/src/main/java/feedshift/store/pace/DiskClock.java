@@ -9,8 +9,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * Spaces the starts of bulk transfers, over all the nodes of a machine, so that only a few are in
  * the disk's queue at a time. Each transfer books a part of the time that such transfers have
- * lately taken, so a disk that slows down gets fewer. Nobody holds a lock, so a thread that has no
- * core, or a node that hangs, holds up no other. See journal/idle-move.md. Safe on any thread.
+ * lately taken, so a disk that slows down gets fewer.
+ *
+ * <p>A disk whose write cache is full stalls all writes now and then, the log's too, until that
+ * cache has drained a little. So all bulk writes pause after one of them has stalled.
+ *
+ * <p>Nobody holds a lock, so a node that hangs holds up no other. See journal/idle-move.md. Safe on
+ * any thread.
  */
 final class DiskClock {
   enum Kind {
@@ -18,13 +23,20 @@ final class DiskClock {
     WRITE
   }
 
+  /** The numbers in the shared memory. Any values are harmless, and lost updates are too. */
+  private enum Field {
+    NEXT_START,
+    USUAL_READ_NANOS,
+    USUAL_WRITE_NANOS,
+    WRITES_PAUSED_UNTIL,
+    EARNED_PAUSE_NANOS;
+
+    long offset() {
+      return (long) Long.BYTES * ordinal();
+    }
+  }
+
   private static final VarHandle NUMBER = ValueLayout.JAVA_LONG.varHandle();
-
-  /** Where the shared memory has the time at which the next transfer may start. */
-  private static final long NEXT_START = 0;
-
-  /** Where it has the usual time of a transfer, for each kind. */
-  private static final long USUAL_NANOS = Long.BYTES;
 
   private static final long LEAST_USUAL_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
   private static final long MOST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -32,10 +44,22 @@ final class DiskClock {
   /** The usual time follows about so many transfers. */
   private static final int SMOOTHING = 16;
 
-  /** One stall of the disk, or a wait for a core, counts as no more than so many usual times. */
-  private static final int MOST_COUNTED = 4;
+  /** A transfer that takes more than so many usual times has stalled, and counts as only that. */
+  private static final int STALL_FACTOR = 5;
 
-  /** A start that is further ahead was booked by another clock, as in a container. */
+  /** A pause is so many times as long as its stall, so that few of the log's syncs meet one. */
+  private static final int PAUSE_FACTOR = 50;
+
+  /**
+   * Pauses are paid from what earlier writes have earned. So a disk that always stalls still takes
+   * over 100 MB a second, and a small move hardly pauses.
+   */
+  private static final long EARNED_PER_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final long MOST_EARNED_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A time that is further ahead was set by another clock, as in a container. */
   private static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Host host;
@@ -48,31 +72,58 @@ final class DiskClock {
 
   /** Runs a transfer in its turn, with so many under way on the machine on average. */
   void run(Kind kind, double depth, Runnable transfer) {
-    long usualAt = USUAL_NANOS + (long) Long.BYTES * kind.ordinal();
-    long wait = book((long) (usualNanos(usualAt) / depth));
-    if (wait > 0) {
-      host.rest(wait);
+    Field usualTime = kind == Kind.READ ? Field.USUAL_READ_NANOS : Field.USUAL_WRITE_NANOS;
+    if (kind == Kind.WRITE) {
+      host.rest(nanosUntil(get(Field.WRITES_PAUSED_UNTIL), host.nanoTime()));
     }
+    host.rest(book((long) (usualNanos(usualTime) / depth)));
     long began = host.nanoTime();
     transfer.run();
-    long usual = usualNanos(usualAt);
-    long took = Math.min(host.nanoTime() - began, MOST_COUNTED * usual);
-    NUMBER.setVolatile(shared, usualAt, usual + (took - usual) / SMOOTHING);
+    long took = host.nanoTime() - began;
+    long usual = usualNanos(usualTime);
+    set(usualTime, usual + (Math.min(took, STALL_FACTOR * usual) - usual) / SMOOTHING);
+    if (kind == Kind.WRITE) {
+      pauseAfter(took > STALL_FACTOR * usual ? took : 0);
+    }
   }
 
-  private long usualNanos(long at) {
-    return Math.clamp((long) NUMBER.getVolatile(shared, at), LEAST_USUAL_NANOS, MOST_USUAL_NANOS);
+  private long usualNanos(Field field) {
+    return Math.clamp(get(field), LEAST_USUAL_NANOS, MOST_USUAL_NANOS);
   }
 
   /** Takes the next so many nanoseconds of the disk, and returns the wait for them. */
   private long book(long nanos) {
     while (true) {
-      long next = (long) NUMBER.getVolatile(shared, NEXT_START);
+      long next = get(Field.NEXT_START);
       long now = host.nanoTime();
-      long wait = next - now > MOST_WAIT_NANOS ? 0 : Math.max(0, next - now);
-      if (NUMBER.compareAndSet(shared, NEXT_START, next, now + wait + nanos)) {
+      long wait = nanosUntil(next, now);
+      if (NUMBER.compareAndSet(shared, Field.NEXT_START.offset(), next, now + wait + nanos)) {
         return wait;
       }
     }
+  }
+
+  /** All the writes that are under way meet the same stall, and only the first one pauses. */
+  private void pauseAfter(long stallNanos) {
+    long now = host.nanoTime();
+    long earned = Math.clamp(get(Field.EARNED_PAUSE_NANOS), 0, MOST_EARNED_NANOS);
+    long pause = Math.min(PAUSE_FACTOR * stallNanos, Math.min(earned, LONGEST_PAUSE_NANOS));
+    if (pause > 0 && nanosUntil(get(Field.WRITES_PAUSED_UNTIL), now) == 0) {
+      set(Field.WRITES_PAUSED_UNTIL, now + pause);
+      earned -= pause;
+    }
+    set(Field.EARNED_PAUSE_NANOS, earned + EARNED_PER_WRITE_NANOS);
+  }
+
+  private static long nanosUntil(long time, long now) {
+    return time - now > MOST_WAIT_NANOS ? 0 : Math.max(0, time - now);
+  }
+
+  private long get(Field field) {
+    return (long) NUMBER.getVolatile(shared, field.offset());
+  }
+
+  private void set(Field field, long value) {
+    NUMBER.setVolatile(shared, field.offset(), value);
   }
 }

@@ -44,17 +44,20 @@ final class DiskClock {
   /** The usual time follows about so many transfers. */
   private static final int SMOOTHING = 16;
 
-  /** A transfer that takes more than so many usual times has stalled, and counts as only that. */
-  private static final int STALL_FACTOR = 5;
+  /** One slow transfer counts as no more than so many usual times. */
+  private static final int MOST_COUNTED = 4;
+
+  /** A write that takes more than so many usual times has stalled. */
+  private static final int STALL_FACTOR = 10;
 
   /** A pause is so many times as long as its stall, so that few of the log's syncs meet one. */
   private static final int PAUSE_FACTOR = 50;
 
   /**
-   * Pauses are paid from what earlier writes have earned. So a disk that always stalls still takes
-   * over 100 MB a second, and a small move hardly pauses.
+   * Pauses are paid from what earlier writes have earned. So a disk that always stalls costs only
+   * two more seconds for each gigabyte, and a small move hardly pauses.
    */
-  private static final long EARNED_PER_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long EARNED_PER_WRITE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private static final long MOST_EARNED_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -81,7 +84,7 @@ final class DiskClock {
     transfer.run();
     long took = host.nanoTime() - began;
     long usual = usualNanos(usualTime);
-    set(usualTime, usual + (Math.min(took, STALL_FACTOR * usual) - usual) / SMOOTHING);
+    set(usualTime, usual + (Math.min(took, MOST_COUNTED * usual) - usual) / SMOOTHING);
     if (kind == Kind.WRITE) {
       pauseAfter(took > STALL_FACTOR * usual ? took : 0);
     }

@@ -141,6 +141,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [packets](packets.md) | a busy loop lets its calls share packets |
 | [page-tail](page-tail.md) | where a page's time goes on separate machines |
 | [compiler-stalls](compiler-stalls.md) | escape analysis is off on store nodes |
+| [spare-list-copies](spare-list-copies.md) | list nodes keep copies of each other's shards while they have room |
+| [stand-ins](stand-ins.md) | a verified row copy answers for a slow list node until its cutover |
+| [gathers-on-all-cores](gathers-on-all-cores.md) | one gateway's gathers can use all of a row node's cores, and a small node leaves Java its room |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |
 | [upgrades](upgrades.md) | records carry their lengths, so that neighbouring releases work together |
 | [tls](tls.md) | mutual TLS by default, and what it costs |

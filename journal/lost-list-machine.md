@@ -1,5 +1,7 @@
 # A list machine that is lost, or full, in mid-move
 
+Since 0.11.0, this concerns only shards that have no [spare list copy](spare-list-copies.md).
+
 ## The problem
 
 A feed shard has one list copy. If its machine is lost in mid-move, its pages fail until its row copies take over. Release 0.7.0 then ran the whole move at full speed, but the lost shards waited

@@ -41,6 +41,7 @@ final class NodeCache {
   final LongAdder coldReads = new LongAdder();
 
   final SpareMemory spare;
+  final CacheLoans loans;
 
   private final LongAdder shortfalls = new LongAdder();
   private final long limit;
@@ -50,6 +51,7 @@ final class NodeCache {
   private NodeCache(Host host) {
     limit = host.cacheBytes();
     spare = new SpareMemory(host);
+    loans = new CacheLoans(host, spare, this::unusedBytes);
     count(host, "file_reads", "Reads of row files that the cache could not answer", fileReads);
     count(host, "cold_reads", "Those that were not in the page cache either", coldReads);
     count(
@@ -90,7 +92,11 @@ final class NodeCache {
 
   /** Gets memory ready for so many more bytes of parts, within the limit. */
   void prepare(long bytes) {
-    spare.grow(bytes, limit - sum(part -> part.taken));
+    spare.grow(bytes, unusedBytes() - loans.lentBytes());
+  }
+
+  private long unusedBytes() {
+    return limit - sum(part -> part.taken);
   }
 
   long stamp() {
@@ -128,6 +134,7 @@ final class NodeCache {
       return end == 0;
     }
     try {
+      loans.recallExcess();
       spare.release(end - part.held);
       part.memory.resize(end);
       part.filler.fill(part.bytes, part.held, end, pacer);

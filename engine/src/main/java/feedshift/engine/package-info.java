@@ -12,6 +12,7 @@
  *   <li>A table's {@link Packing} makes its cells smaller in files. {@link PackedCursor} undoes it.
  *   <li>The {@link NodeCache} holds those summaries, and a {@link CellIndex} or the blocks of each
  *       {@link HotTable}. For a table of short rows the index has only their {@link Outlines}.
+ *       {@link CacheLoans} lends what it does not use.
  * </ul>
  */
 package feedshift.engine;

@@ -1,5 +1,6 @@
 package feedshift.views.sort;
 
+import feedshift.engine.CacheLoans;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
@@ -9,12 +10,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Numbered blocks in a file that is deleted when it is closed. Their checksums stay in memory. One
- * thread appends, and then any thread reads. A large file goes past the page cache.
+ * thread appends, and then any thread reads. A large file goes past the page cache. What a
+ * {@link Writer} appends may be among its {@link HeldBlocks}, and never reach the disk.
  */
 public final class ScratchFile implements AutoCloseable {
   /** All that it takes to read a file's blocks after a restart. */
@@ -39,17 +42,19 @@ public final class ScratchFile implements AutoCloseable {
   private final Disk folder;
   private final String name;
   private final DiskFile file;
+  private final @Nullable HeldBlocks held;
   private final boolean isMapped;
   private final LongArrayList starts = new LongArrayList();
   private final IntArrayList lengths = new IntArrayList();
   private final IntArrayList checksums = new IntArrayList();
   private long end;
 
-  ScratchFile(Disk folder, String name, boolean isMapped) {
+  ScratchFile(Disk folder, String name, boolean isMapped, @Nullable CacheLoans loans) {
     this.isMapped = isMapped;
     this.folder = folder;
     this.name = name;
     file = folder.open(name);
+    held = loans == null ? null : new HeldBlocks(loans, file);
   }
 
   void goOnAfter(Blocks synced) {
@@ -85,6 +90,18 @@ public final class ScratchFile implements AutoCloseable {
     return start;
   }
 
+  private long holdOrWrite(byte[] bytes, int length) {
+    if (held == null || !held.add(end, bytes, length)) {
+      return write(bytes, length);
+    }
+    end += length;
+    return end - length;
+  }
+
+  private boolean isHeld(int block) {
+    return held != null && held.has(starts.getLong(block));
+  }
+
   private void addBlock(long start, byte[] bytes, int offset, int length) {
     starts.add(start);
     lengths.add(length);
@@ -114,7 +131,7 @@ public final class ScratchFile implements AutoCloseable {
       if (pendingLengths.isEmpty()) {
         return;
       }
-      long start = write(pending.array(), pending.size());
+      long start = holdOrWrite(pending.array(), pending.size());
       int offset = 0;
       for (int length : pendingLengths) {
         addBlock(start + offset, pending.array(), offset, length);
@@ -140,7 +157,9 @@ public final class ScratchFile implements AutoCloseable {
 
   /** Reads a block to the start of the array. */
   public void read(int block, byte[] into) {
-    read(starts.getLong(block), into, length(block));
+    if (held == null || !held.read(starts.getLong(block), into, length(block))) {
+      read(starts.getLong(block), into, length(block));
+    }
     verify(block, into);
   }
 
@@ -214,7 +233,10 @@ public final class ScratchFile implements AutoCloseable {
     private boolean readAhead() {
       long start = starts.getLong(next);
       int last = next;
-      while (last + 1 < endBlock && endOf(last + 1) - start <= mostBytesAhead) {
+      while (last + 1 < endBlock
+          && endOf(last + 1) - start <= mostBytesAhead
+          && !isHeld(last)
+          && !isHeld(last + 1)) {
         last++;
       }
       if (last == next) {
@@ -234,6 +256,9 @@ public final class ScratchFile implements AutoCloseable {
     public void skip() {
       long from = starts.getLong(firstKept);
       long to = starts.getLong(next) + nextLength();
+      if (held != null) {
+        held.discard(starts.getLong(next), nextLength());
+      }
       next++;
       if (to - from >= DISCARD_BYTES) {
         file.discard(from, to - from);
@@ -257,6 +282,9 @@ public final class ScratchFile implements AutoCloseable {
 
   @Override
   public void close() {
+    if (held != null) {
+      held.close();
+    }
     file.close();
     try {
       folder.delete(name);

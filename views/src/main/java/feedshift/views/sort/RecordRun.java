@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A place in one sorted run of records, which is an array or some blocks of a scratch file. */
 final class RecordRun {
-  private static final int TOUCHED_AHEAD = 2 * Touches.LINE_BYTES / Long.BYTES;
+  private static final int LINE_FIELDS = Touches.LINE_BYTES / Long.BYTES;
+  private static final int TOUCHED_FIELDS = 32 * LINE_FIELDS;
 
   final long[] fields;
 
@@ -16,9 +17,7 @@ final class RecordRun {
   private final ScratchFile.@Nullable Reader blocks;
   private final byte[] buffer;
   private int end;
-
-  @SuppressWarnings("UnusedVariable") // written only to be a use
-  private long touched;
+  private int touchedEnd;
 
   RecordRun(long[] fields, int end) {
     this.fields = fields;
@@ -37,9 +36,18 @@ final class RecordRun {
   /** Moves on by so many fields. False at the run's end. */
   boolean advance(int by) {
     at += by;
-    // The processor follows only a few streams by itself, and a merge may have hundreds.
-    touched += fields[Math.min(at + TOUCHED_AHEAD, fields.length - 1)];
-    return at < end || load();
+    return at < touchedEnd || ((at < end || load()) && touch());
+  }
+
+  /** The processor follows only a few streams by itself, and a merge may have hundreds. */
+  private boolean touch() {
+    touchedEnd = Math.min(end, at + TOUCHED_FIELDS);
+    long sum = 0;
+    for (int field = at; field < touchedEnd; field += LINE_FIELDS) {
+      sum += fields[field];
+    }
+    Touches.keep(sum);
+    return true;
   }
 
   private boolean load() {

@@ -113,6 +113,18 @@ public final class ByteWriter {
     return this;
   }
 
+  /** The same bytes as {@link #putVarLong}, without its loop, for a number as long as a time. */
+  public ByteWriter putLongVarLong(long value) {
+    if (value >>> 49 != 0) {
+      return putVarLong(value);
+    }
+    int length = (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    long spread = (value & 0x0fffffffL) | (value & 0x00fffffff0000000L) << 4;
+    spread = (spread & 0x00003fff00003fffL) | (spread & 0x0fffc0000fffc000L) << 2;
+    spread = (spread & 0x007f007f007f007fL) | (spread & 0x3f803f803f803f80L) << 1;
+    return putLowBytes(spread | 0x0000808080808080L >>> (Byte.SIZE * (7 - length)), length);
+  }
+
   public ByteWriter putSignedVarLong(long value) {
     return putVarLong((value << 1) ^ (value >> 63));
   }

@@ -20,7 +20,7 @@ final class FileTexts {
       try {
         PackedPosts.print(name, MemorySegment.ofArray(content), new PrintStream(all));
       } catch (DamagedData unfinished) {
-        // Nothing can unpack the rest, but a file's first 64 KiB of texts are plain.
+        // Nothing can unpack the rest, but a file's first 256 KiB of texts are plain.
       }
     }
     return all.toString(ISO_8859_1);

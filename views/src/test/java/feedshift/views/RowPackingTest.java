@@ -23,6 +23,7 @@ import feedshift.simhost.SimWorld;
 import feedshift.views.feeds.Chunk;
 import feedshift.views.feeds.FeedTables;
 import feedshift.views.feeds.Markers;
+import feedshift.views.feeds.RowHash;
 import feedshift.views.feeds.RowWriter;
 import feedshift.views.posts.PostBodies;
 import java.lang.foreign.MemorySegment;
@@ -208,6 +209,29 @@ class RowPackingTest {
     append(FeedTables.HOME, random.nextBoolean(), out -> write(entries, out));
 
     assertThat(storedEntries()).isEqualTo(entries);
+    RowHash ofPlain = new RowHash();
+    write(entries, hashing(ofPlain, seed));
+    RowHash ofPacked = new RowHash();
+    try (Snapshot snapshot = store.read(store.version())) {
+      snapshot.scan(FeedTables.HOME, hashing(ofPacked, seed), Pacer.NONE);
+    }
+    assertThat(ofPacked.takeHash()).isEqualTo(ofPlain.takeHash());
+    assertThat(ofPacked.takeEntries()).isEqualTo(entries.size());
+  }
+
+  /** It takes a few entries singly, as a merge would. Some rows run on, and so are out of order. */
+  private static CellSink hashing(RowHash hash, long seed) {
+    SplittableRandom choices = new SplittableRandom(seed);
+    return (_, column, value, at, length) -> {
+      if (column == 0 && choices.nextBoolean()) {
+        hash.startRow();
+      }
+      Chunk chunk = new Chunk().open(new ByteReader(value, at, length));
+      for (int single = choices.nextInt(40) - 10; single > 0 && chunk.next(); single--) {
+        hash.add(chunk);
+      }
+      hash.addRest(chunk);
+    };
   }
 
   private static void write(List<Entry> entries, CellSink out) {
@@ -242,11 +266,11 @@ class RowPackingTest {
     return found;
   }
 
-  @Property(tries = 100)
+  @Property(tries = 60)
   void anyPostsComeBackWhateverTheirBytes(@ForAll long seed) {
     startAnew(seed);
     NavigableMap<Key, byte[]> cells = newCells();
-    for (int left = random.nextInt(1, 800); left > 0; left--) {
+    for (int left = random.nextInt(1, 2500); left > 0; left--) {
       Key key = new Key(anyNumber(), anyNumber());
       ByteWriter state = anyEvent(key);
       if (random.nextInt(4) == 0) {
@@ -351,7 +375,7 @@ class RowPackingTest {
 
   @Example
   void textsTakeUnderHalfTheirLength() {
-    NavigableMap<Key, byte[]> cells = reviews(2000, "");
+    NavigableMap<Key, byte[]> cells = reviews(5000, "");
     long plain = cells.values().stream().mapToLong(value -> value.length).sum();
 
     assertThat(append(PostBodies.TABLE, cells)).isLessThan(plain / 2);
@@ -360,14 +384,14 @@ class RowPackingTest {
   @Example
   void aPackedTextIsFoundByUnpackingUntilAMergeDropsIt() {
     String secret = "a secret of its author, " + prose(100);
-    append(PostBodies.TABLE, reviews(300, secret));
+    append(PostBodies.TABLE, reviews(800, secret));
     String wanted = new String(secret.getBytes(UTF_8), ISO_8859_1);
     assertThat(filesAsText(false)).doesNotContain("a secret");
     assertThat(filesAsText(true)).contains(wanted);
 
     ByteWriter delete = new ByteWriter();
-    new Event(300, 8, START + YEAR, EventType.DELETE, 300, 7, 0, null, null).writeSized(delete);
-    append(PostBodies.TABLE, Map.of(new Key(300, 7), delete.toArray()));
+    new Event(800, 8, START + YEAR, EventType.DELETE, 800, 7, 0, null, null).writeSized(delete);
+    append(PostBodies.TABLE, Map.of(new Key(800, 7), delete.toArray()));
     store.compactFully();
     restart();
 
@@ -405,7 +429,7 @@ class RowPackingTest {
     List<Entry> entries = usualFeeds(this::snowflake, 63);
     List<Entry> older = entries.stream().filter(entry -> entry.tag % 2 == 0).toList();
     List<Entry> newer = entries.stream().filter(entry -> entry.tag % 2 == 1).toList();
-    NavigableMap<Key, byte[]> posts = reviews(300, "");
+    NavigableMap<Key, byte[]> posts = reviews(800, "");
     packs = false;
     append(FeedTables.HOME, false, out -> write(older, out));
     append(PostBodies.TABLE, posts);

@@ -33,7 +33,7 @@ public final class FollowState {
   }
 
   public static ByteWriter write(long stamp, long id, ByteWriter out) {
-    return out.putVarLong(stamp).putLong(id);
+    return out.putLongVarLong(stamp).putLong(id);
   }
 
   public static void merge(ByteReader older, ByteReader newer, ByteWriter out) {

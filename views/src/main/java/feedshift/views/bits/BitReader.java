@@ -56,11 +56,14 @@ public final class BitReader {
   /** Reads a list of so many numbers to the start of an array. */
   public void getList(long[] values, int count) {
     int width = getInt(BitWriter.WIDTH_BITS);
-    byte[] in = bytes;
+    getAll(bytes, skip((long) width * count), width, values, 0, count);
+  }
+
+  /** Fills a range of an array with numbers of one width. */
+  public static void getAll(byte[] bytes, long place, int width, long[] values, int from, int to) {
     long at = place;
-    for (int i = 0; i < count; i++, at += width) {
-      values[i] = get(in, at, width);
+    for (int i = from; i < to; i++, at += width) {
+      values[i] = get(bytes, at, width);
     }
-    place = at;
   }
 }

@@ -16,6 +16,8 @@ public final class IdCode {
   private boolean isGuessed;
   private float slope;
   private int width;
+  private long start;
+  private long firstId;
   private long place;
   private long lastId;
 
@@ -69,10 +71,12 @@ public final class IdCode {
     isGuessed = in.getFlag();
     if (isGuessed) {
       slope = Float.intBitsToFloat(in.getInt(Float.SIZE));
-      lastId = in.get(Long.SIZE);
+      firstId = in.get(Long.SIZE);
     }
     width = in.getInt(BitWriter.WIDTH_BITS);
-    place = in.skip((long) width * count);
+    start = in.skip((long) width * count);
+    place = start;
+    lastId = firstId;
   }
 
   /** Takes the reader's array, and the id's time less the one before, or 0 for the first. */
@@ -82,7 +86,21 @@ public final class IdCode {
     if (!isGuessed) {
       return code;
     }
-    lastId = guess(lastId, timeStep) + (code >>> 1 ^ -(code & 1));
+    lastId = guess(lastId, timeStep) + unfold(code);
     return lastId;
+  }
+
+  /** Reads all the ids to the start of an array, wherever it stands. It takes their times. */
+  public void readAll(byte[] bytes, long[] times, long[] ids, int count) {
+    BitReader.getAll(bytes, start, width, ids, 0, count);
+    long id = firstId;
+    for (int i = 0; isGuessed && i < count; i++) {
+      id = guess(id, times[i] - times[Math.max(0, i - 1)]) + unfold(ids[i]);
+      ids[i] = id;
+    }
+  }
+
+  private static long unfold(long code) {
+    return code >>> 1 ^ -(code & 1);
   }
 }

@@ -67,20 +67,20 @@ final class FollowPacking implements Packing.OfBlocks {
 
   private static final class Reader implements Unpacker {
     private final long[] stamps = new long[CellList.MOST_CELLS];
+    private final long[] ids = new long[CellList.MOST_CELLS];
     private final BitReader bits = new BitReader();
     private final KeyCode keys = new KeyCode();
-    private final IdCode ids = new IdCode();
+    private final IdCode idCode = new IdCode();
 
     @Override
     public void unpack(ByteReader block, long firstRow, CellList cells) {
       int count = keys.read(bits.wrap(block.array(), block.position()), firstRow, cells);
       long least = bits.get(Long.SIZE);
       bits.getList(stamps, count);
-      ids.open(bits, count);
-      long last = stamps[0];
-      for (int i = 0; i < count; last = stamps[i++]) {
-        long id = ids.next(block.array(), stamps[i] - last);
-        FollowState.write(least + stamps[i], id, cells.values());
+      idCode.open(bits, count);
+      idCode.readAll(block.array(), stamps, ids, count);
+      for (int i = 0; i < count; i++) {
+        FollowState.write(least + stamps[i], ids[i], cells.values());
         cells.endCell();
       }
     }

@@ -20,6 +20,10 @@ final class PackedChunk {
   private final BitReader bits = new BitReader();
   private final IdCode ids = new IdCode();
   private byte[] bytes = {};
+  private int count;
+  private long firstTime;
+  private long fieldsPlace;
+  private int authors;
   private long authorsPlace;
   private int authorIdWidth;
   private int authorWidth;
@@ -34,17 +38,52 @@ final class PackedChunk {
     return (head & 0xff00) == 0;
   }
 
-  void open(ByteReader cell, int count) {
+  void open(ByteReader cell, int count, long firstTime) {
+    this.count = count;
+    this.firstTime = firstTime;
     bytes = cell.array();
     tagStride = bits.wrap(bytes, cell.position() + Long.BYTES).getFlag() ? 0 : TAG_BYTES;
     tagAt = cell.position() + cell.remaining() - TAG_BYTES - tagStride * (count - 1);
     removalWidth = bits.getInt(1);
-    int authors = bits.getInt(Byte.SIZE);
+    authors = bits.getInt(Byte.SIZE);
     authorWidth = BitWriter.width(authors - 1);
     authorIdWidth = bits.getInt(BitWriter.WIDTH_BITS);
     authorsPlace = bits.skip((long) authors * authorIdWidth);
     ids.open(bits, count);
+    fieldsPlace = bits.skip(0);
     leftInGroup = 0;
+  }
+
+  /**
+   * Reads all keys at once, wherever it stands. False if they would not show whether the chunk is
+   * in order and without removals, which they do if each has a time of its own.
+   */
+  boolean readKeys(ChunkKeys keys) {
+    if (removalWidth > 0) {
+      return false;
+    }
+    long[] times = keys.times;
+    long place = fieldsPlace;
+    for (int first = 0; first < count; first += GROUP) {
+      int end = Math.min(count, first + GROUP);
+      int width = (int) BitReader.get(bytes, place, BitWriter.WIDTH_BITS);
+      BitReader.getAll(bytes, place + BitWriter.WIDTH_BITS, width, times, first, end);
+      place += BitWriter.WIDTH_BITS + (long) width * (end - first);
+    }
+    BitReader.getAll(bytes, authorsPlace, authorIdWidth, keys.listedAuthors, 0, authors);
+    long time = firstTime;
+    long ties = 0;
+    for (int i = 0; i < count; i++) {
+      long step = times[i] >>> authorWidth;
+      keys.authors[i] = keys.listedAuthors[(int) times[i] & ~(-1 << authorWidth)];
+      ties += (step - 1) >>> 63;
+      time -= step;
+      times[i] = time;
+    }
+    ids.readAll(bytes, times, keys.ids, count);
+    keys.count = count;
+    // The first entry takes no step.
+    return ties == 1;
   }
 
   /** Moves the chunk, which has the time of the entry before, to its next entry. */

@@ -14,8 +14,8 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.bits.BitWriter;
 import feedshift.views.bits.KeyCode;
+import feedshift.views.bits.SymbolLearning;
 import feedshift.views.bits.TextEncoder;
-import feedshift.views.bits.TextModel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * in the same file, so nothing of a text outlasts the files that hold it.
  */
 final class PostPacker implements Packing.BlockPacker {
-  /** The texts that come before the model, and are stored as they are. */
-  private static final int SAMPLE_BYTES = 64 << 10;
+  /** The texts that come before the symbols are learned, and are stored as they are. */
+  private static final int SAMPLE_BYTES = 256 << 10;
 
   private final BitWriter bits = new BitWriter();
   private final KeyCode keys = new KeyCode();
@@ -33,7 +33,7 @@ final class PostPacker implements Packing.BlockPacker {
   private final ByteReader cell = new ByteReader();
   private final ByteWriter texts = new ByteWriter();
   private final ByteWriter sample = new ByteWriter();
-  private final ByteWriter model = new ByteWriter();
+  private final ByteWriter coded = new ByteWriter();
   private @Nullable TextEncoder encoder;
 
   /** An app's URLs mostly begin alike. */
@@ -113,20 +113,24 @@ final class PostPacker implements Packing.BlockPacker {
 
   private void writeTexts(ByteWriter out) {
     int length = texts.size();
-    if (encoder != null && encoder.encode(texts.array(), length) < length) {
-      encoder.writeTo(out.putVarLong(2L * length + 1));
-      return;
+    if (encoder != null) {
+      encoder.encode(texts.array(), length, coded.clear());
+      if (coded.size() < length) {
+        out.putVarLong(2L * length + 1).put(coded.array(), 0, coded.size());
+        return;
+      }
     }
     out.putVarLong(2L * length).put(texts.array(), 0, length);
     if (encoder == null && sample.put(texts.array(), 0, length).size() >= SAMPLE_BYTES) {
-      TextModel learned = TextModel.learn(sample.array(), sample.size());
-      learned.write(model);
-      encoder = new TextEncoder(learned);
+      encoder = SymbolLearning.learn(sample.array(), sample.size());
     }
   }
 
   @Override
   public void writeDictionary(ByteWriter out) {
-    out.putSized(firstUrl).putSized(model.array(), 0, model.size());
+    out.putSized(firstUrl);
+    if (encoder != null) {
+      encoder.table().write(out);
+    }
   }
 }

@@ -2,14 +2,12 @@ package feedshift.views.posts;
 
 import feedshift.engine.Packing;
 import feedshift.runtime.ByteReader;
-import feedshift.views.bits.TextDecoder;
-import feedshift.views.bits.TextModel;
-import java.lang.ref.SoftReference;
+import feedshift.views.bits.SymbolTable;
 import java.util.function.Supplier;
 
 /**
  * Packs blocks of posts. Their events lose what the key already says, and their texts and URLs are
- * coded by a model that each file learns from its own first texts. See docs/formats/packing.md.
+ * coded by symbols that each file learns from its own first texts. See docs/formats/packing.md.
  */
 final class PostPacking implements Packing.OfBlocks {
   /** A cell is a series of items, each of which starts with its kind. */
@@ -33,7 +31,7 @@ final class PostPacking implements Packing.OfBlocks {
   static final int TYPE_BITS = 3;
   static final int RATING_BITS = 3;
 
-  /** A read of one post unpacks its whole block, at about a nanosecond a byte. */
+  /** A read of one post unpacks its whole block. */
   static final int BLOCK_BYTES = 1280;
 
   @Override
@@ -49,27 +47,7 @@ final class PostPacking implements Packing.OfBlocks {
   @Override
   public Supplier<Unpacker> open(ByteReader dictionary) {
     byte[] firstUrl = dictionary.getSized();
-    Decoders decoders = new Decoders(dictionary.getSized());
-    return () -> new PostUnpacker(firstUrl, decoders);
-  }
-
-  /** A file's decoder takes 128 KiB, so a node with many files and little memory may forget it. */
-  private static final class Decoders implements Supplier<TextDecoder> {
-    private final byte[] model;
-    private volatile SoftReference<TextDecoder> kept = new SoftReference<>(null);
-
-    Decoders(byte[] model) {
-      this.model = model;
-    }
-
-    @Override
-    public TextDecoder get() {
-      TextDecoder decoder = kept.get();
-      if (decoder == null) {
-        decoder = new TextDecoder(TextModel.read(new ByteReader(model)));
-        kept = new SoftReference<>(decoder);
-      }
-      return decoder;
-    }
+    SymbolTable symbols = dictionary.hasRemaining() ? SymbolTable.read(dictionary) : null;
+    return () -> new PostUnpacker(firstUrl, symbols);
   }
 }

@@ -14,22 +14,23 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.bits.BitReader;
 import feedshift.views.bits.KeyCode;
-import feedshift.views.bits.TextDecoder;
-import java.util.function.Supplier;
+import feedshift.views.bits.SymbolTable;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link PostPacker} wrote. */
 final class PostUnpacker implements Packing.Unpacker {
   private final byte[] firstUrl;
-  private final Supplier<TextDecoder> decoder;
+  private final @Nullable SymbolTable symbols;
   private final BitReader bits = new BitReader();
   private final KeyCode keys = new KeyCode();
   private final EventFields event = new EventFields();
   private final ByteReader texts = new ByteReader();
   private byte[] decoded = {};
 
-  PostUnpacker(byte[] firstUrl, Supplier<TextDecoder> decoder) {
+  PostUnpacker(byte[] firstUrl, @Nullable SymbolTable symbols) {
     this.firstUrl = firstUrl;
-    this.decoder = decoder;
+    this.symbols = symbols;
   }
 
   @Override
@@ -56,10 +57,10 @@ final class PostUnpacker implements Packing.Unpacker {
       texts.wrap(block.array(), block.skip(length), length);
       return;
     }
-    if (decoded.length < length) {
-      decoded = new byte[Math.max(length, PostPacking.BLOCK_BYTES)];
+    if (decoded.length < length + Long.BYTES) {
+      decoded = new byte[Math.max(length, PostPacking.BLOCK_BYTES) + Long.BYTES];
     }
-    decoder.get().decode(block, decoded, length);
+    Objects.requireNonNull(symbols).decode(block, decoded);
     texts.wrap(decoded, 0, length);
   }
 

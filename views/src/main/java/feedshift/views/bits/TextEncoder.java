@@ -51,7 +51,7 @@ public final class TextEncoder {
   }
 
   private static int slotOf(int firstBytes) {
-    return firstBytes * 0x9e3779b1 >>> (Integer.SIZE - SLOT_BITS);
+    return (firstBytes * 0x9e3779b1) >>> (Integer.SIZE - SLOT_BITS);
   }
 
   public SymbolTable table() {

@@ -90,6 +90,8 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [references](references.md) | past a budget, a step refers to an author's posts and does not copy them |
 | [post-directory](post-directory.md) | until 0.2.0: a feed entry was four bytes, which indexed a directory on every store node |
 | [list-store](list-store.md) | chains of unchanging blocks, with no folding |
+| [row-bytes](row-bytes.md) | row files pack feeds, follows and posts, and what keeps a copy above 40 GB |
+| [scratch-in-the-cache](scratch-in-the-cache.md) | a build's sorted runs borrow the memory of the cache, which is empty until the build ends |
 | [move-disk](move-disk.md) | direct I/O, scratch that is freed as it is read, and a measured peak |
 | [list-budget](list-budget.md) | one pool of pages outside the heap, and refusal by live bytes |
 | [row-engine](row-engine.md) | immutable runs, with no write-ahead log. Until 0.7.0 there was no memtable |

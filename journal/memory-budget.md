@@ -91,6 +91,8 @@ from 59 to 596, and from 288 to 357, with 65 and 64 MiB of live heap.
 
 ## Bodies are not compressed
 
+Since 0.11.0 [they are](row-bytes.md).
+
 The benchmark's posts, with their random ids, in blocks of several sizes:
 
 | block | Zstandard 1: size, time to expand | LZ4: size, time to expand |

@@ -1,6 +1,6 @@
 # A move's disk and page cache
 
-Current.
+Current, but for two things since 0.11.0: [sorted runs stay in memory](scratch-in-the-cache.md) where they can, and [packing](row-bytes.md) makes a row copy 0.73 of its list copy.
 
 ## The problem
 

@@ -23,6 +23,7 @@ final class FileWindow {
   private long lastBlockEnd;
   private long bytesInOrder;
   private long prefetchedTo;
+  private long loadedBytes;
 
   FileWindow(FileTable table) {
     this.table = table;
@@ -31,6 +32,11 @@ final class FileWindow {
 
   byte[] bytes() {
     return copy.array();
+  }
+
+  /** What all the blocks that it has loaded take in the file. */
+  long loadedBytes() {
+    return loadedBytes;
   }
 
   /** Whether the cursor has read so much in order that it is likely to go on. */
@@ -47,6 +53,7 @@ final class FileWindow {
             || (block.number == 0 && Math.abs(position - lastBlockEnd) < Summary.MOST_BYTES);
     bytesInOrder = follows ? bytesInOrder + block.length : 0;
     lastBlockEnd = position + block.length;
+    loadedBytes += block.length;
     if (position < start || position + block.length > start + copy.size()) {
       start = position;
       copy.truncate(0);

@@ -34,6 +34,11 @@ public final class Runs {
   /** Passes on the sum of the runs' cells of one table, in order. */
   public static void scan(
       Table table, List<? extends Run> runs, boolean isWhole, CellSink out, Pacer pacer) {
+    TableMerge.merge(table, firstCells(table, runs), Long.MAX_VALUE, isWhole, out, pacer);
+  }
+
+  /** A cursor at the table's first cell in each run that has one. */
+  static List<Cells> firstCells(Table table, List<? extends Run> runs) {
     List<Cells> cursors = new ArrayList<>();
     for (Run run : runs) {
       Cells cells = run.cells(table);
@@ -41,7 +46,7 @@ public final class Runs {
         cursors.add(cells);
       }
     }
-    TableMerge.merge(table, cursors, Long.MAX_VALUE, isWhole, out, pacer);
+    return cursors;
   }
 
   /**

@@ -20,12 +20,15 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
+import feedshift.views.digest.Digest;
+import feedshift.views.digest.ScanMeter;
 import feedshift.views.feeds.Chunk;
 import feedshift.views.feeds.FeedTables;
 import feedshift.views.feeds.Markers;
 import feedshift.views.feeds.RowHash;
 import feedshift.views.feeds.RowWriter;
 import feedshift.views.posts.PostBodies;
+import feedshift.views.sort.Workspace;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -374,6 +377,19 @@ class RowPackingTest {
     assertThat(bytesPerEntry(usualFeeds(this::snowflake, 63))).isLessThan(12.1);
     assertThat(bytesPerEntry(usualFeeds(time -> (time - START) / 700 + random.nextInt(99), 26)))
         .isLessThan(9.5);
+  }
+
+  @Example
+  void aDigestsMeterEndsNearTheStoredSizeHoweverWellTheCellsPack() {
+    append(FeedTables.HOME, false, out -> write(usualFeeds(this::snowflake, 26), out));
+    append(PostBodies.TABLE, reviews(5000, ""));
+    ScanMeter meter = new ScanMeter();
+
+    try (Snapshot snapshot = store.read(store.version())) {
+      Digest.of(snapshot, Workspace.IN_MEMORY, meter).close();
+    }
+
+    assertThat(meter.bytes()).isBetween(store.bytes() * 9 / 10, store.bytes());
   }
 
   @Example

@@ -18,19 +18,19 @@ It is arithmetic, apart from the tags' 13 bits and the time steps, which were me
 | | the restaurant's tag | 19.5 | 10.6 | |
 | | the author's number, and each chunk's authors | 16.8 | 11.6 | |
 | | chunks' heads, keys, filters and indexes | 3.2 | 1.3 | |
-| | **all** | **118.0** | **97** | **NOW_HOME** |
+| | **all** | **118.0** | **97** | **112.5** |
 | follows: 1.24M of 27.5 B | the two users | 15.1 | 12.5 | |
 | | the time, and the event's id | 17.4 | 15.3 | |
 | | filters and indexes | 1.6 | 1.0 | |
-| | **all** | **34.1** | **29** | **NOW_FOLLOWS** |
+| | **all** | **34.1** | **29** | **29.6** |
 | posts: 146,000 of 240 B | texts and URLs | 25.3 | about 6 | |
 | | the events' other fields, of which 16 B repeat the key | 6.1 | 1.9 | |
 | | keys, filters and indexes | 3.6 | 1.8 | |
-| | **all** | **35.0** | **10** | **NOW_POSTS** |
-| users' and restaurants' feeds, and counters | | 12.1 | 9.5 | NOW_OTHER |
-| **the shard** | | **199.2** | **145** | **NOW_ALL** |
+| | **all** | **35.0** | **10** | **18.1** |
+| users' and restaurants' feeds, and counters | | 12.1 | 9.5 | 11.3 |
+| **the shard** | | **199.2** | **145** | **171.5** |
 
-**So a quarter is about all that a perfect coder would save, and 40 GB is out of its reach.** The benchmark's ids are random 63-bit numbers, and they alone are 47% of what is left.
+**So a quarter is about all that a perfect coder would save, and 40 GB is out of its reach.** The benchmark's ids are random 63-bit numbers, and they alone are 45% of what is left.
 
 ## What was built
 
@@ -46,7 +46,8 @@ Ids are guessed from their times, by a slope that each chunk or block fits for i
 
 | the same shard, with | 0.10.0, MB | now | home feeds | follows | posts |
 | --- | --- | --- | --- | --- | --- |
-NOW_REAL
+| Snowflake ids | 200.3 | 142.2 | 120.0 to 89.7 | 34.1 to 24.7 | 35.6 to 18.5 |
+| ids from a counter, and users of 31 bits | 189.2 | 113.1 | 118.5 to 74.6 | 27.2 to 14.9 | 34.1 to 16.7 |
 
 Both have English texts from Debian's `fortunes`, cut to the benchmark's lengths. The Snowflake ids have 22 random bits, and a clock that is up to 500 ms from the event's time.
 
@@ -72,7 +73,33 @@ Times are nanoseconds for each byte of text, on a core whose sibling was busy. T
 
 ## What it costs
 
-NOW_COSTS
+A throwaway program built, digested and read single shards on one thread, with 0.10.0 running beside it on the same busy machine. Each figure is the mean of two to eight warm rounds, and equal runs differed by a tenth.
+The new figures include the savings below.
+
+| CPU | 0.10.0 | now |
+| --- | --- | --- |
+| building a `box` shard, s | 1.24 | 1.40 |
+| its digest, s | 0.19 to 0.21 | 0.24 to 0.26 |
+| building a fifth of a full-scale content shard, whose posts and counters are [now cached afterwards](scratch-in-the-cache.md), s | 3.93 | 3.70 |
+| its digest, s | 0.40 | 0.55 |
+| a first page's row, µs | 4.7 | 5.2 |
+| a post that the cache lacks and the page cache has, µs | 2.5 | 3.8 |
+
+**So builds are a tenth dearer, and digests a quarter,** which was not the aim. A page's row is a small part of its cost, and in `bench node` first pages took 0.95 to 1.09 times the CPU, and live events 0.86 to 1.15 times.
+Its pages after live traffic are timed one release after the other, and took 1.06 to 1.7 times in four runs. The two high ones fell in busy spells, but I have no quiet run that shows it.
+
+| saving | gain by itself |
+| --- | --- |
+| a digest decodes a chunk's keys into arrays, and hashes them in a loop without branches | about half of the feeds' part of a digest. With the symbols, a `box` shard's digest went from 1.75 times 0.10.0's to 1.25 |
+| a row's writer packs straight from its entries, where the engine had packed the plain chunk again | not measured alone |
+| a delivery copies its slots out together; the radix sort goes to and fro between two arrays; posts are touched before they are read | about a twentieth of a build together, by its profile |
+
+| a `box` shard | its limit, s | now | what sets the limit |
+| --- | --- | --- | --- |
+| build | about 0.45 | 1.4 | 6.8M entries at 15 ns to fetch, sort and pack; 1.0M deliveries and 1.3M follows at 80 ns for their sorts and cache misses; 60 ms for texts; 100 ms for counters and the write |
+| digest | about 0.11 | 0.25 | 50 ms to read 172 MB past the page cache; 6.8M entries at 3 ns; 1.65M cells at 20 ns |
+
+The limits are estimates. No function takes over an eighth of a build. The largest is the wait for a delivery's posts, which lie at random in a table of 58 MB.
 
 ## Options that lost
 

@@ -22,7 +22,17 @@ Meanwhile the node's cache, which is about half of its memory, stood empty until
 | The presort takes fresh blocks from memory | The fetch is still saved, but no longer read back while the presort keeps up |
 | A large first file's posts and counters are cached after its build | The catch-up reads only follows, so the store's upkeep caches the rest beside it. The copy is still not verified before that is done. At full scale the content shard had been each node's last, by 7 s, and this is a third of its second pass |
 
-NOW_IO
+These are the process's own counts in `bench node --only row --fraction 0.2`, from its start to the end of its digests. The node has half of a real one's shards, and a tenth of its memory. Each line is one or two runs.
+
+| code | written, GB | read | holds | times that |
+| --- | --- | --- | --- | --- |
+| 0.10.0 | 4.34 | 4.49 | 1.67 | 5.3 |
+| only the fresh blocks | 4.34 | 3.70 | 1.66 | 4.8 |
+| only [packing](row-bytes.md) and the loans | 2.92 | 2.89 | 1.43 | 4.1 |
+| **all three** | **2.92** | **2.10** | 1.43 | **3.5** |
+
+So 43% fewer bytes pass the disk, and **the floor of 3 is still missed.** In a single feed shard's build the loans took 165 MB from the writes and as much from the reads, which is all of its scratch.
+At `box` nothing changes, since its sorts fit the heap.
 
 ## Who gives way
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lends the memory that a node's cache does not use. In a move that is nearly all of it, until the
- * sorts have been read. The cache always comes first, and recalls what it needs. Safe on any thread.
+ * sorts have been read. The cache always comes first, and recalls what it needs. Safe on any
+ * thread.
  */
 public final class CacheLoans {
   private static final long MOST_USUAL_BYTES = 8 << 20;

@@ -41,7 +41,8 @@ public final class SymbolLearning {
       if (i + 1 < count && length(first) < LONGEST) {
         long second = table.symbol(encoder.number(i + 1));
         long both = firstBytes(first, length(first)) | second << (Byte.SIZE * length(first));
-        uses.addTo(SymbolTable.symbolOf(both, Math.min(LONGEST, length(first) + length(second))), 1);
+        uses.addTo(
+            SymbolTable.symbolOf(both, Math.min(LONGEST, length(first) + length(second))), 1);
       }
     }
     for (int number = SINGLE_BYTES; number < table.size(); number++) {

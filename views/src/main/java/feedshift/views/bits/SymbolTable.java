@@ -7,8 +7,8 @@ import feedshift.runtime.Bytes;
 /**
  * Up to 4,096 <em>symbols</em>: the single bytes, and the strings of up to six that a file's texts
  * have most. A coded text is a series of their numbers, so decoding it is little more than a copy.
- * The idea is FSST's (Boncz, Neumann and Leis, 2020). See journal/row-bytes.md for why this is not a
- * library's compressor. Safe on any thread.
+ * The idea is FSST's (Boncz, Neumann and Leis, 2020). See journal/row-bytes.md for why this is not
+ * a library's compressor. Safe on any thread.
  */
 public final class SymbolTable {
   static final int NUMBER_BITS = 12;

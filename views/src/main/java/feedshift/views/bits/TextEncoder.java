@@ -12,8 +12,8 @@ import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * Codes texts by a {@link SymbolTable}. At each place it tries just one symbol of four bytes or more, and
- * one of two, so choosing takes no loop and no branch. A <em>match</em> is a symbol's
+ * Codes texts by a {@link SymbolTable}. At each place it tries just one symbol of four bytes or
+ * more, and one of two, so choosing takes no loop and no branch. A <em>match</em> is a symbol's
  * length over its number.
  */
 public final class TextEncoder {
@@ -62,10 +62,13 @@ public final class TextEncoder {
   private int match(long word) {
     long symbol = longer[slotOf((int) word)];
     long differing = firstBytes(symbol ^ word, length(symbol));
-    return Math.max(shorter[(char) word], (int) (symbol >>> NUMBER_SHIFT & ((differing - 1) >> 63)));
+    return Math.max(
+        shorter[(char) word], (int) (symbol >>> NUMBER_SHIFT & ((differing - 1) >> 63)));
   }
 
-  /** Cuts the start of an array into symbols, and returns how many of {@link #numbers} that gives. */
+  /**
+   * Cuts the start of an array into symbols, and returns how many of {@link #numbers} that gives.
+   */
   int split(byte[] text, int length) {
     numbers = numbers.length <= length ? new char[2 * length + 1] : numbers;
     char[] found = numbers;

@@ -61,7 +61,8 @@ final class HeldBlocks {
       pieces.put(position, piece);
       last = piece;
     }
-    MemorySegment.copy(MemorySegment.ofArray(blocks), 0, piece.bytes, position - piece.start, length);
+    MemorySegment.copy(
+        MemorySegment.ofArray(blocks), 0, piece.bytes, position - piece.start, length);
     piece.end += length;
     piece.unreadBytes += length;
     return true;

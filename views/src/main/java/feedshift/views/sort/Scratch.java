@@ -17,7 +17,9 @@ public final class Scratch {
     this(folder, new AtomicLong(), null);
   }
 
-  /** The same for a node with a cache. Sorted runs stay in its unused memory, as far as that goes. */
+  /**
+   * The same for a node with a cache. Sorted runs stay in its unused memory, as far as that goes.
+   */
   public Scratch(Disk folder, CacheLoans loans) {
     this(folder, new AtomicLong(), loans);
   }

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Numbered blocks in a file that is deleted when it is closed. Their checksums stay in memory. One
- * thread appends, and then any thread reads. A large file goes past the page cache. What a
- * {@link Writer} appends may be among its {@link HeldBlocks}, and never reach the disk.
+ * thread appends, and then any thread reads. A large file goes past the page cache. What a {@link
+ * Writer} appends may be among its {@link HeldBlocks}, and never reach the disk.
  */
 public final class ScratchFile implements AutoCloseable {
   /** All that it takes to read a file's blocks after a restart. */

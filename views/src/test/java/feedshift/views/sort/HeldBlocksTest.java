@@ -28,8 +28,7 @@ import net.jqwik.api.Property;
 class HeldBlocksTest {
   private static final int CACHE_BYTES = 8 << 20;
   private static final int MOST_BLOCK_BYTES = 100_000;
-  private static final Table TABLE =
-      new Table(0, "hot", false, (Table.CellMerger) (_, _, _) -> {});
+  private static final Table TABLE = new Table(0, "hot", false, (Table.CellMerger) (_, _, _) -> {});
 
   /** A node with a scratch file on one disk, and a store that fills its cache on another. */
   private static final class Node {

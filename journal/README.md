@@ -92,6 +92,8 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [references](references.md) | past a budget, a step refers to an author's posts and does not copy them |
 | [post-directory](post-directory.md) | until 0.2.0: a feed entry was four bytes, which indexed a directory on every store node |
 | [list-store](list-store.md) | chains of unchanging blocks, with no folding |
+| [row-bytes](row-bytes.md) | row files pack feeds, follows and posts, and what keeps a copy above 40 GB |
+| [scratch-in-the-cache](scratch-in-the-cache.md) | a build's sorted runs borrow the memory of the cache, which is empty until the build ends |
 | [move-disk](move-disk.md) | direct I/O, scratch that is freed as it is read, and a measured peak |
 | [list-budget](list-budget.md) | one pool of pages outside the heap, and refusal by live bytes |
 | [row-engine](row-engine.md) | immutable runs, with no write-ahead log. Until 0.7.0 there was no memtable |
@@ -144,6 +146,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [packets](packets.md) | a busy loop lets its calls share packets |
 | [page-tail](page-tail.md) | where a page's time goes on separate machines |
 | [compiler-stalls](compiler-stalls.md) | escape analysis is off on store nodes |
+| [spare-list-copies](spare-list-copies.md) | list nodes keep copies of each other's shards while they have room |
+| [stand-ins](stand-ins.md) | a verified row copy answers for a slow list node until its cutover |
+| [gathers-on-all-cores](gathers-on-all-cores.md) | one gateway's gathers can use all of a row node's cores, and a small node leaves Java its room |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |
 | [upgrades](upgrades.md) | records carry their lengths, so that neighbouring releases work together |
 | [tls](tls.md) | mutual TLS by default, and what it costs |

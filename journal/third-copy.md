@@ -47,7 +47,8 @@ and gets a sibling's files. That needs no fetch and no sort, and [replay-or-ship
 On eight cores of a busy machine, a move at 0.005 of the full size cut over after 45 s, and was whole after 59.
 
 - A small move builds all three. Its time is the trial's, so it would only lose a copy for a while. So does a held move, which is in no hurry.
-- Two builds have no slack. If one node dies, or trails the other by a fifth of the replay for 3 s, the third begins at once. It then starts from nothing, so in control's model a node at a tenth of its speed costs such a move up to half more.
+- Two builds have no slack, so control picks the nodes that are least starved. An idle node shows no load, but its timers run late: each reports when over 15% of its last hundred ticks were 3 ms late.
+- If one node dies, or trails the other by a fifth of the replay for 3 s, the third begins at once. It then starts from nothing, so in control's model a node at a tenth of its speed costs such a move up to half more.
   A node that is slow only in its digests is waited for.
 - **A wrong guess:** the gap first counted at once. Progress comes in leaps, so the simulation's short moves called the third copy in on most seeds.
 - Each shipped shard catches up by itself, so the third node makes a small replay every second or two. One replay for all would keep its digests from overlapping the copying. It was not tried.

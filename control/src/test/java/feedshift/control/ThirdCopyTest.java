@@ -139,6 +139,15 @@ class ThirdCopyTest {
   }
 
   @Test
+  void aNodeThatIsStarvedAtTheStartGetsTheThirdCopy() {
+    bench.store(ROW_A).isStarved = true;
+    bench.store(ROW_A).pace = 0.5;
+    startLargeMove(true);
+    bench.runUntil(() -> bench.allAre(ShardState.MOVED), REPLAY_MILLIS * 115 / 100);
+    assertThat(bench.shard(SHARD).unverified()).containsExactly(ROW_A);
+  }
+
+  @Test
   void aHeldMoveBuildsAllAtOnce() {
     startLargeMove(false);
     assertThat(bench.store(ROW_C).holds(SHARD)).isTrue();

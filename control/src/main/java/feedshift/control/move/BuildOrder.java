@@ -3,6 +3,7 @@ package feedshift.control.move;
 import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,7 +11,7 @@ import java.util.Map;
 /**
  * Chooses the row copies that are built before a cutover. On separate machines that is all of them,
  * so that the slowest can be left behind. Copies on one machine would only slow each other down, so
- * a large move builds just enough of them there. The rest get a sibling's files after the cutover,
+ * a large move builds just enough of them there, on the nodes that are least starved. The rest get a sibling's files after the cutover,
  * or are replayed after all if the first ones are held up. See journal/third-copy.md.
  */
 final class BuildOrder {
@@ -60,6 +61,8 @@ final class BuildOrder {
       return rows;
     }
     return Shard.each(rows)
+        .boxed()
+        .sorted(Comparator.comparingInt(copy -> fleet.latePercent(number, copy)))
         .limit(fleet.enough(number, Shard.ROWS))
         .mapToLong(copy -> 1L << copy)
         .sum();

@@ -88,9 +88,10 @@ final class FollowPacking implements Packing.OfBlocks {
 
   private static final class Reader implements Unpacker {
     private final long[] stamps = new long[CellList.MOST_CELLS];
+    private final long[] ids = new long[CellList.MOST_CELLS];
     private final BitReader bits = new BitReader();
     private final KeyCode keys = new KeyCode();
-    private final IdCode ids = new IdCode();
+    private final IdCode idCode = new IdCode();
     private final ByteWriter rests = new ByteWriter(0);
     private final int[] restStarts = new int[CellList.MOST_CELLS + 1];
 
@@ -104,11 +105,10 @@ final class FollowPacking implements Packing.OfBlocks {
         readRests(count);
       }
       bits.getList(stamps, count);
-      ids.open(bits, count);
-      long last = stamps[0];
-      for (int i = 0; i < count; last = stamps[i++]) {
-        long id = ids.next(block.array(), stamps[i] - last);
-        FollowState.write(least + stamps[i], id, cells.values());
+      idCode.open(bits, count);
+      idCode.readAll(block.array(), stamps, ids, count);
+      for (int i = 0; i < count; i++) {
+        FollowState.write(least + stamps[i], ids[i], cells.values());
         if (hasRestrictions) {
           cells.values().put(rests.array(), restStarts[i], restStarts[i + 1] - restStarts[i]);
         }

@@ -11,8 +11,9 @@ import java.util.Map;
 /**
  * Chooses the row copies that are built before a cutover. On separate machines that is all of them,
  * so that the slowest can be left behind. Copies on one machine would only slow each other down, so
- * a large move builds just enough of them there, on the nodes that are least starved. The rest get a sibling's files after the cutover,
- * or are replayed after all if the first ones are held up. See journal/third-copy.md.
+ * a large move builds just enough of them there, on the nodes that are least starved. The rest get
+ * a sibling's files after the cutover, or are replayed after all if the first ones are held up. See
+ * journal/third-copy.md.
  */
 final class BuildOrder {
   /** A node's copies are large from this size on, or from half of its heap if that is less. */

@@ -351,7 +351,10 @@ public final class ApplyBatch {
   /** Null unless it is a paced replay that has fetched its whole range, and is building. */
   @Nullable EarlyCatchUp beginCatchUp() {
     Throttle throttle = manner.throttle();
-    if (throttle == null || chunks == 0 || fetching > 0 || !Arrays.equals(reached, target.positions())) {
+    if (throttle == null
+        || chunks == 0
+        || fetching > 0
+        || !Arrays.equals(reached, target.positions())) {
       return null;
     }
     long events = target.events() - Arrays.stream(fetchedFrom).sum();

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Fetches what the log gains while a backfill builds, and gives it to the catch-up that follows. The
- * log and the network are idle during the build, and the node's cores would be idle during that
+ * Fetches what the log gains while a backfill builds, and gives it to the catch-up that follows.
+ * The log and the network are idle during the build, and the node's cores would be idle during that
  * fetch. It is only a cache in front of the log. See journal/idle-move.md. The node's loop owns it.
  */
 final class EarlyCatchUp implements ChangeSource {

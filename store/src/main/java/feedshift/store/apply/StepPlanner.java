@@ -63,7 +63,12 @@ final class StepPlanner {
    *
    * @param unrelayed the source for a replay that takes nothing from relays
    */
-  ApplyBatch plan(ApplyBatch.Owner owner, List<ShardReplica> group, Cut target, Cut newest, ChangeSource unrelayed) {
+  ApplyBatch plan(
+      ApplyBatch.Owner owner,
+      List<ShardReplica> group,
+      Cut target,
+      Cut newest,
+      ChangeSource unrelayed) {
     ApplyBatch.Manner manner = manner(group, target, newest, unrelayed);
     long memory =
         CacheBudget.spool(host, manner.isReplay())
@@ -90,7 +95,8 @@ final class StepPlanner {
         && copies.all().stream().noneMatch(copy -> copy.isLive);
   }
 
-  private ApplyBatch.Manner manner(List<ShardReplica> group, Cut target, Cut newest, ChangeSource unrelayed) {
+  private ApplyBatch.Manner manner(
+      List<ShardReplica> group, Cut target, Cut newest, ChangeSource unrelayed) {
     ShardReplica first = group.getFirst();
     Scratch scratch =
         group.stream().anyMatch(copy -> serves(copy, newest))

@@ -93,13 +93,14 @@ Its pages after live traffic are timed one release after the other, and took 1.0
 | a digest decodes a chunk's keys into arrays, and hashes them in a loop without branches | about half of the feeds' part of a digest. With the symbols, a `box` shard's digest went from 1.75 times 0.10.0's to 1.25 |
 | a row's writer packs straight from its entries, where the engine had packed the plain chunk again | not measured alone |
 | a delivery copies its slots out together; the radix sort goes to and fro between two arrays; posts are touched before they are read | about a twentieth of a build together, by its profile |
+| the posts of a batch of deliveries are touched in one tight loop | that wait fell from 12% of a build to 9%. It came after the figures above |
 
 | a `box` shard | its limit, s | now | what sets the limit |
 | --- | --- | --- | --- |
 | build | about 0.45 | 1.4 | 6.8M entries at 15 ns to fetch, sort and pack; 1.0M deliveries and 1.3M follows at 80 ns for their sorts and cache misses; 60 ms for texts; 100 ms for counters and the write |
 | digest | about 0.11 | 0.25 | 50 ms to read 172 MB past the page cache; 6.8M entries at 3 ns; 1.65M cells at 20 ns |
 
-The limits are estimates. No function takes over an eighth of a build. The largest is the wait for a delivery's posts, which lie at random in a table of 58 MB.
+The limits are estimates. No function takes over a tenth of a build. The largest is the wait for a delivery's posts, which lie at random in a table of 58 MB.
 
 ## Options that lost
 

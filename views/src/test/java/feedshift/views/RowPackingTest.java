@@ -13,11 +13,13 @@ import feedshift.engine.CellSink;
 import feedshift.engine.RowFileCells;
 import feedshift.engine.RowStore;
 import feedshift.engine.RunBuilder;
+import feedshift.engine.SavedFiles;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.DiskFile;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
 import feedshift.views.digest.Digest;
@@ -29,6 +31,8 @@ import feedshift.views.feeds.RowHash;
 import feedshift.views.feeds.RowWriter;
 import feedshift.views.posts.PostBodies;
 import feedshift.views.sort.Workspace;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +47,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -437,6 +442,42 @@ class RowPackingTest {
       }
     }
     return all.toString();
+  }
+
+  /**
+   * The stored clusters are too small to have every packed form. This file of release 0.11.0 has
+   * ids that are guessed and ids that are not, removals, coded texts, URLs and trimmed posts.
+   */
+  @Example
+  void aFileOfTheFirstReleaseThatPackedStillReadsTheSame() throws IOException {
+    store.close();
+    try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream("/version-3.rows.gz"));
+        DiskFile file = world.disk(0).open(SavedFiles.nameOf(0))) {
+      byte[] content = in.readAllBytes();
+      file.write(0, content, 0, content.length);
+    }
+    SavedFiles.complete(world.disk(0), 1, new byte[] {1});
+    store = open();
+
+    assertThat(checksumOfAll()).isEqualTo(8064300977435509458L);
+  }
+
+  private long checksumOfAll() {
+    long[] sum = {0};
+    for (Entry entry : storedEntries()) {
+      long key = FeedKey.hash(entry.key.time(), entry.key.id(), entry.key.author());
+      sum[0] = Bytes.mix(sum[0] + entry.row, key + 2L * entry.tag + (entry.isRemoval ? 1 : 0));
+    }
+    try (Snapshot snapshot = store.read(store.version())) {
+      for (Table table : List.of(FeedTables.FOLLOWS, PostBodies.TABLE)) {
+        snapshot.scan(
+            table,
+            (row, column, value, at, length) ->
+                sum[0] = Bytes.mix(sum[0] + row, column + Bytes.checksum(value, at, length)),
+            Pacer.NONE);
+      }
+    }
+    return sum[0];
   }
 
   private List<Integer> versions() {

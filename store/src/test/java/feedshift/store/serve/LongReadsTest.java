@@ -162,13 +162,13 @@ class LongReadsTest {
   @Test
   void aRowStoreFreesSuchAFeedAlsoIfNobodyReadsIt() {
     LongStream.range(0, 20).forEach(author -> post(author, 250));
-    for (long reader = READER; reader < READER + 50; reader++) {
+    for (long reader = READER; reader < READER + 200; reader++) {
       for (long author = 0; author < 20; author++) {
         add(reader, EventType.FOLLOW, author, 0);
       }
     }
     endStep();
-    for (long reader = READER; reader < READER + 50; reader++) {
+    for (long reader = READER; reader < READER + 200; reader++) {
       for (long author = 0; author < 20; author++) {
         add(reader, EventType.UNFOLLOW, author, 0);
       }

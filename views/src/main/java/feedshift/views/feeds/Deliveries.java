@@ -43,6 +43,7 @@ final class Deliveries implements AutoCloseable {
   /** The next deliveries, whose posts have been touched. */
   private final long[] batch = new long[2 * Touches.BATCH];
 
+  private final long[] heads = new long[Touches.BATCH];
   private int next;
   private int batched;
 
@@ -95,13 +96,21 @@ final class Deliveries implements AutoCloseable {
         batch[batched++] = sorted.get(0);
         batch[batched++] = sorted.get(1);
       }
-      long sum = 0;
-      for (int at = 1; at < batched; at += 2) {
-        sum += tableOf(batch[at]).touch(batch[at] >>> 1);
-      }
-      Touches.keep(sum);
+      touch(0);
+      touch(1);
     }
     return next < batched;
+  }
+
+  /** Touches the posts of the batch's deliveries that have this lowest bit. */
+  private void touch(int lowestBit) {
+    int count = 0;
+    for (int at = 1; at < batched; at += 2) {
+      if ((batch[at] & 1) == lowestBit) {
+        heads[count++] = batch[at] >>> 1;
+      }
+    }
+    tableOf(lowestBit).touch(heads, count);
   }
 
   private PostTable tableOf(long delivery) {

@@ -40,6 +40,9 @@ The prototype handled neither a failed sync nor a truncation. These rules do.
 **A hung disk was the surprise.** A leader that syncs on its loop falls silent when its disk hangs, and the others elect a new one. Beside the loop, it would go on sending heartbeats and commit nothing, for ever.
 A hand-over cannot help, since it needs a commit. So once a sync is 100 ms old, the loop waits for it, and the leader falls silent as before. That costs such a failover at most 0.2 s.
 
+**A clean stop was the second, and I missed it at first.** A leader that is told to stop gave its hand-over 300 ms. While it synced on its loop, that timer could not run before the sync had ended. Beside the loop it did, and left the last writes in doubt, which their callers see as 503.
+With the leader's syncs at 250 ms, that hit 29 of 60 simulated stops, and none in 0.10.0. I looked for it after a rolling restart on a crowded machine had failed one write, though nothing shows that this was its cause. A leader now waits up to a second while it has entries to commit.
+
 ## How it was checked
 
 The simulation's syncs could not fail, and none was ever under way between two events. Now a leader's sync takes effect at a random moment, and waits while the disk hangs. A failed sync behaves as on Linux: its bytes stay readable, later syncs succeed, and a power loss takes the bytes.

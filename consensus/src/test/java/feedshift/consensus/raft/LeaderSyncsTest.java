@@ -102,6 +102,22 @@ class LeaderSyncsTest {
     group.assertAllAgree();
   }
 
+  @Test
+  void aLeaderWithSlowSyncsCommitsItsEntriesBeforeItStops() {
+    form(1);
+    int before = group.history.size();
+    world.setSyncTime(leader.node, Duration.ofMillis(250));
+    for (int i = 0; i < 2; i++) {
+      leader.offer(100);
+      world.runFor(Duration.ofMillis(5));
+    }
+
+    group.stop(leader.node);
+
+    assertThat(group.history).hasSize(before + 2);
+    assertThat(leader.log.committedIndex()).isEqualTo(group.lastIndex());
+  }
+
   private long lastIndexOn(int node) {
     return logOn(node).last().index();
   }

@@ -451,7 +451,8 @@ class RowPackingTest {
   @Example
   void aFileOfTheFirstReleaseThatPackedStillReadsTheSame() throws IOException {
     store.close();
-    try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream("/version-3.rows.gz"));
+    try (InputStream in =
+            new GZIPInputStream(getClass().getResourceAsStream("/version-3.rows.gz"));
         DiskFile file = world.disk(0).open(SavedFiles.nameOf(0))) {
       byte[] content = in.readAllBytes();
       file.write(0, content, 0, content.length);

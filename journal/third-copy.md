@@ -44,11 +44,18 @@ A slow list copy is left behind in the same way, where a shard has several. It g
 Three builds on one machine end together, so leaving the slowest behind gains nothing. A large move there makes only two nodes holders. After the cutover, the third is an empty seat like any other,
 and gets a sibling's files. That needs no fetch and no sort, and [replay-or-ship](replay-or-ship.md)'s objections do not apply: the cores are not idle, and the shard has two builds and a list copy.
 
-On eight cores of a busy machine, a move at 0.005 of the full size cut over after 45 s, and was whole after 59.
+| run | cutover, s | whole, s |
+| --- | --- | --- |
+| 0.10.0 at `box`, with three builds | 80 to 86 | the same |
+| six runs at `box` with two builds, and the row nodes held to 6 or 8 cores by a trial of the new pace | 66 to 83 | 91 to 117 |
+| 0.005 of the full size, on eight cores of a busy machine, before and after that pace and the read-ahead | 58, 45 | 81, 59 |
+
+**These rows do not compare the two designs,** since the pace differs too. Three builds under the new pace were not timed, so the choice rests on arithmetic and on prototypes: those moved `box` in 49 to 64 s with two copies a side, and in 74 to 92 s with three under like settings.
+Three at once is what `BuildOrder.first` gives for a small or held move. The third copy took 25 to 34 s at `box`, where 2.7 GB at the copying rate of 128 MiB/s need 20. So `whole_s` is over its goal of 85 s.
 
 - A small move builds all three. Its time is the trial's, so it would only lose a copy for a while. So does a held move, which is in no hurry.
 - Two builds have no slack, so control picks the nodes that are least starved. An idle node shows no load, but its timers run late: each reports when over 15% of its last hundred ticks were 3 ms late.
-- If one node dies, or trails the other by a fifth of the replay for 3 s, the third begins at once. It then starts from nothing, so in control's model a node at a tenth of its speed costs such a move up to half more.
+- If one node dies, or trails the other by a fifth of the replay for 3 s, the third begins at once. It then starts from nothing, so in control's model a node that drops to a tenth of its speed costs such a move up to half more.
   A node that is slow only in its digests is waited for.
 - **A wrong guess:** the gap first counted at once. Progress comes in leaps, so the simulation's short moves called the third copy in on most seeds.
 - Each shipped shard catches up by itself, so the third node makes a small replay every second or two. One replay for all would keep its digests from overlapping the copying. It was not tried.

@@ -447,6 +447,7 @@ Scripts: `faults/sessions`.
 - [A 414 or 431 let a read abroad miss its own write](session-is-wiped-by-414-and-431.md)
 - [A clock that was behind hid a session's lost write](wrong-clock-hides-a-sessions-loss.md)
 - [A gateway that missed a refill gave sessions a needless 409](gateway-that-misses-a-refill-spoils-sessions.md)
+- [A lone survivor's restart gave sessions a needless 409](lone-survivor-gives-a-needless-409.md)
 - [A made-up session stopped all writes at a gateway](made-up-session-stops-all-writes.md)
 - [A paused gateway of the old release refused sessions](paused-old-gateway-refuses-sessions.md)
 - [A session missed a write that was confirmed as a duplicate](session-misses-write-confirmed-as-duplicate.md)

@@ -1,5 +1,6 @@
 package feedshift.simulation;
 
+import feedshift.core.api.DcApi;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.simulation.Scenario.AUTHOR;
@@ -116,6 +117,27 @@ class StreamScenariosTest {
       position = kept;
       assertThat(ids(readToEnd(dc, ""))).containsExactly(3L);
     }
+  }
+
+  @Test
+  void aPositionThatHasLostNothingWaitsForALoneSurvivorsNewEra() {
+    app.save(WEST, app.review(AUTHOR, 1, "mirrored"));
+    app.save(EAST, app.review(AUTHOR, 2, "own"));
+    settle();
+    new ErasureRun(world, cluster, app, new Operator(cluster)).abandonTheWest();
+    readToEnd(EAST, "");
+    int gateway = app.gateway(EAST);
+    world.setLoss((from, _, method) -> from == gateway && method.equals(DcApi.STATE.name()));
+    cluster.kill(cluster.nodes(EAST, Role.CONTROL));
+    cluster.start(cluster.nodes(EAST, Role.CONTROL));
+    settle();
+    cluster.vouch(EAST);
+    settle();
+
+    assertThat(cluster.call(gateway, call("after=" + position)).status()).isEqualTo(503);
+    world.setLoss((_, _, _) -> false);
+    settle();
+    assertThat(cluster.call(gateway, call("after=" + position)).status()).isEqualTo(200);
   }
 
   @Test

@@ -1,12 +1,12 @@
 package feedshift.simulation;
 
-import feedshift.core.api.DcApi;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.core.config.Dc.WEST;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.DcApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;

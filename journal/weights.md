@@ -49,9 +49,11 @@ These are from a trial on 6846099f, at 2,400 writes a second, three times each. 
 | **the loop for writes serves HTTP too** | 137, 135, 135 | 82 | 10 to 17 |
 
 I chose the last. It adds no thread to a machine that has two cores, and its two loops share the added cost of packets evenly. A gateway with one core has always worked that way.
+I did not time it again as released. Half of such a gateway's reads now cross to the other loop and back, and that cost is not known.
 
 ## What is left
 
 - A client still prefers the quicker of two gateways with equal weights. So a gateway on a fast machine gets more than its share until it runs late. That is wanted, but nothing but its lateness bounds it.
 - Where the cluster file has gateways for writes, each gateway now asks up to 23 others for their figures five times a second, even while it is well. Otherwise it could not know that it is needed.
+- The weights have not been timed against standing aside, neither under the recorded trace nor on separate machines. The tests show only that traffic goes where the rule says.
 - nginx's free version checks no gateway, so it follows none of this.

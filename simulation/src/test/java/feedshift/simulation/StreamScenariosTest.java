@@ -6,6 +6,7 @@ import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.DcApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
@@ -116,6 +117,27 @@ class StreamScenariosTest {
       position = kept;
       assertThat(ids(readToEnd(dc, ""))).containsExactly(3L);
     }
+  }
+
+  @Test
+  void aPositionThatHasLostNothingWaitsForALoneSurvivorsNewEra() {
+    app.save(WEST, app.review(AUTHOR, 1, "mirrored"));
+    app.save(EAST, app.review(AUTHOR, 2, "own"));
+    settle();
+    new ErasureRun(world, cluster, app, new Operator(cluster)).abandonTheWest();
+    readToEnd(EAST, "");
+    int gateway = app.gateway(EAST);
+    world.setLoss((from, _, method) -> from == gateway && method.equals(DcApi.STATE.name()));
+    cluster.kill(cluster.nodes(EAST, Role.CONTROL));
+    cluster.start(cluster.nodes(EAST, Role.CONTROL));
+    settle();
+    cluster.vouch(EAST);
+    settle();
+
+    assertThat(cluster.call(gateway, call("after=" + position)).status()).isEqualTo(503);
+    world.setLoss((_, _, _) -> false);
+    settle();
+    assertThat(cluster.call(gateway, call("after=" + position)).status()).isEqualTo(200);
   }
 
   @Test

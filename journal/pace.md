@@ -1,6 +1,6 @@
 # The pace of a move
 
-Partly current. Each node paces background work by its own machine's idle processors. The probe of the disk and the cap by the requests' latencies, which this entry describes,
+No longer current, but for the log's slices and its rate, which is now fixed. [Idle threads](idle-move.md) replaced the rests after 0.10.0. The probe of the disk and the cap by the requests' latencies, which this entry describes,
 were [replaced by time slots at the disk](move-pipeline.md#time-slots-at-the-disk) after 0.7.0. Their code is in 98af50ca.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A move on shared cores
 
+No longer current. The idle priority [has returned](idle-move.md) in a form that needs no root, and the headroom is gone.
+
 At `box` scale the page p99 reached 54 to 324 ms, mostly in the move's last 15 s. I sampled every thread's running
 and waiting time once a second (`/proc/PID/task/*/schedstat`), beside safepoint logs and a timed `fdatasync`.
 

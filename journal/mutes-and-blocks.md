@@ -62,6 +62,16 @@ Digests have a fixed number of buckets for each table, and old and new nodes com
 An erased short text packs its event's type into four bits, which looked like a limit of 16 types. Only types with a text are ever packed, so those bits are now a code from a table, with the same values as before and twelve free ones.
 The plain byte has room for 128 types, and the stream's filter for 64.
 
+## Measured
+
+[The costs of other calls](../docs/call-costs.md#streams-mutes-and-blocks) has one run with 10,000 blocks. On the row store, a restaurant's page took 4.1 ms with no viewer, 4.1 for a viewer with no blocks, and 6.9 for one with blocks, which is one more round trip.
+Passing all 10,000 took 67 ms. By that rate 100,000 would take 0.5 to 0.7 s of a read's two seconds, but that has not been run.
+
+## What went wrong
+
+Another change had added a second loop over a digest's tables. Git merged the two without a conflict, and a list node then crashed on its first digest after a mute. `bench calls` met it, as did the random seeds.
+Both loops now take their tables and buckets from one place. The seeds should have run again after that last merge.
+
 ## What is weak
 
 - Verification does not cover the filter. It is the same in every shard, so the sums of two stores with different numbers of shards would differ. Checksums guard its files, and the simulation its logic.

@@ -30,7 +30,10 @@ A watcher's first answer can show its viewer's own writes ahead of the cut, and 
 
 ## Measured
 
-The figures are in [the costs of other calls](../docs/call-costs.md).
+## Measured
+
+[The costs of other calls](../docs/call-costs.md#streams-mutes-and-blocks) has single calls. `bench --listeners N` adds watchers and a reader of the stream to the measured run, but has not been run with this code.
+At commit 3336e072, 3,000 watchers at the small scale all ended equal to a fresh read, with a worst page p99 of 32 ms on four shared cores and no run without them to compare.
 
 ## Wrong guesses
 
@@ -38,6 +41,7 @@ The figures are in [the costs of other calls](../docs/call-costs.md).
 - A generated client lists every documented type in `Accept`, and would have waited for ever. So a request that also accepts JSON gets one plain answer.
 - That version stamped a position with the era in which its answer was written. If disks were put back between the cut and the answer, the position would have vouched for events of the earlier history. A call now starts over if the history has changed meanwhile, and watchers are closed. I found this by reading, and no test reaches that moment.
 - Its watchers could not see `likers`, so after a double tap a screen showed 4 likes beside a page with 3. Watchers with `include=likes` now share reads of their own.
+- The shipped nginx file gave every read 5 seconds, so it cut off quiet watchers and left their gateways out. A test from outside found it, and both calls now have a location of their own. A heartbeat every 3 seconds would have spared the watchers that, at 3,300 writes a second for 10,000 of them, but not the stream's wait.
 
 ## How they are checked
 

@@ -9,6 +9,7 @@ import feedshift.core.config.View;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,7 +114,8 @@ class HoldsAgainTest {
   @Test
   void thePlanCountsTheEntriesThatReferencesStandFor() {
     start(4);
-    importPopularPosts(AUTHORS);
+    importFollows(AUTHORS);
+    importPostsThatPackBadly();
     JsonNode plan =
         app.answer(EAST, new Http.Call("GET", "/v1/admin/plan", "admin", null, new byte[0])).json();
 
@@ -152,7 +154,28 @@ class HoldsAgainTest {
     operator = new Operator(cluster);
   }
 
-  private void importPopularPosts(int authors) {
+  /** The plan cannot know how well a row file will pack the entries, so it expects the worst. */
+  private void importPostsThatPackBadly() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (long author = FIRST_AUTHOR; author < FIRST_AUTHOR + AUTHORS; author++) {
+      long id = author;
+      app.save(
+          EAST,
+          App.each(
+              0,
+              POSTS,
+              _ ->
+                  "{\"actor\":%d,\"id\":%d,\"time\":%d,\"type\":\"checkin\",\"restaurant\":%d}"
+                      .formatted(
+                          id,
+                          random.nextLong(Long.MAX_VALUE),
+                          random.nextLong(1_700_000_000_000L, 1_730_000_000_000L),
+                          random.nextInt(1, 1_000_000))));
+    }
+    world.runFor(Duration.ofSeconds(3));
+  }
+
+  private void importFollows(int authors) {
     app.save(
         EAST,
         App.each(
@@ -160,6 +183,10 @@ class HoldsAgainTest {
             (long) authors * READERS,
             i -> app.follow(FIRST_READER + i / authors, i, FIRST_AUTHOR + i % authors)));
     world.runFor(Duration.ofSeconds(3));
+  }
+
+  private void importPopularPosts(int authors) {
+    importFollows(authors);
     for (long author = FIRST_AUTHOR; author < FIRST_AUTHOR + authors; author++) {
       long id = author;
       app.save(EAST, App.each(0, POSTS, post -> app.photo(id, post)));

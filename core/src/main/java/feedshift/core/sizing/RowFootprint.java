@@ -4,8 +4,8 @@ package feedshift.core.sizing;
  * The disk that a row node needs for a move, from the list copies' bytes. See journal/move-disk.md.
  */
 public final class RowFootprint {
-  /** For random ids. Those from a counter or a clock pack into less. See journal/row-bytes.md. */
-  private static final double COPY_PER_LIST_BYTE = 0.73;
+  /** For feeds with random ids, which pack worst, since a node may hold nothing else. See journal/row-bytes.md. */
+  private static final double COPY_PER_LIST_BYTE = 0.78;
 
   /** Sorts free their scratch space as they are read, so little of it lies beside the copies. */
   private static final double BUILD_OVER_COPY = 1.15;

@@ -4,7 +4,10 @@ package feedshift.core.sizing;
  * The disk that a row node needs for a move, from the list copies' bytes. See journal/move-disk.md.
  */
 public final class RowFootprint {
-  /** For feeds with random ids, which pack worst, since a node may hold nothing else. See journal/row-bytes.md. */
+  /**
+   * For feeds with random ids, which pack worst, since a node may hold nothing else. See
+   * journal/row-bytes.md.
+   */
   private static final double COPY_PER_LIST_BYTE = 0.78;
 
   /** Sorts free their scratch space as they are read, so little of it lies beside the copies. */

@@ -1,6 +1,6 @@
 # Fewer bytes in a row copy
 
-Current, since release 0.11.0. **A copy of the benchmark's data is 14% smaller, which misses the aim of a quarter.** With the ids and texts of a usual app it is 30 to 40% smaller.
+Current, since release 0.11.0. **A copy of the benchmark's data is 14% smaller, which misses the aim of a quarter.** With the ids and texts of a usual app it is 29 to 40% smaller.
 
 ## The problem
 
@@ -65,10 +65,10 @@ Times are nanoseconds for each byte of text, on a core whose sibling was busy. T
 | Zstandard 1, with a trained dictionary of 32 KiB | 512 B | 0.51, 0.53, 0.38 | 5 to 8 | 2.2 to 3.0 | 50 to 70 ms |
 | Zstandard 3, with one of 100 KiB | 4 KiB | 0.44, 0.46, 0.31 | 6 to 9 | 1.7 to 2.5 | 70 to 125 ms |
 | Huffman codes that the byte before chooses (e80842d9) | 900 B | 0.45, 0.50, 0.34 | 1.5 | 1.5 to 2.2 | 2 ms |
-| **4,096 symbols of up to six bytes** | 900 B | 0.51, 0.52, 0.40 | 2 | **0.3** | 10 to 30 ms |
+| **4,096 symbols of up to six bytes** | 900 B | 0.51, 0.52, 0.40 | 2 to 2.6, in two parts abreast. Four were not timed alone | **0.3** | 10 to 60 ms |
 
 - **The library lost on time.** Texts are coded once, and decoded for the cache, for each digest, and for each page that the cache fails. At equal size Zstandard costs three times as much to code and eight times as much to decode. It also needs a second native library, without which a node could not read its own files.
-- **The Huffman codes shipped first, and were the wrong choice.** They are 1.6 MB a shard smaller. But they made a content shard's digest 2.8 times as dear, where the symbols make it 1.4 times.
+- **The Huffman codes shipped first, and were the wrong choice.** They are 1.7 MB a shard smaller. But they made a content shard's digest 2.8 times as dear, where the symbols make it 1.4 times.
   I had tried symbols (9508a4b9) and put them aside, since a build costs the same with both. Then a move at `box` turned out to wait for its digests more than for its last bytes.
 
 ## What it costs
@@ -85,8 +85,8 @@ The new figures include the savings below.
 | a first page's row, µs | 4.7 | 5.2 |
 | a post that the cache lacks and the page cache has, µs | 2.5 | 3.8 |
 
-**So builds are a tenth dearer, and digests a quarter,** which was not the aim. A page's row is a small part of its cost, and in `bench node` first pages took 0.95 to 1.09 times the CPU, and live events 0.86 to 1.15 times.
-Its pages after live traffic are timed one release after the other, and took 1.06 to 1.7 times in four runs. The two high ones fell in busy spells, but I have no quiet run that shows it.
+**So builds are 13% dearer, and digests a quarter,** which was not the aim. A page's row is a small part of its cost, and in `bench node` first pages took 0.95 to 1.09 times the CPU, and live events 0.86 to 1.15 times.
+Its pages after live traffic are timed one release after the other, and took 1.06 to 1.7 times in four runs. The two high ones fell in busy spells, but I have no quiet run that shows it. Those runs had the Huffman codes. No move at `box` has compared plain and packed files alone.
 
 | saving | gain by itself |
 | --- | --- |
@@ -104,18 +104,20 @@ The limits are estimates. No function takes over a tenth of a build. The largest
 
 ## Options that lost
 
+Only the first was built. The other gains are arithmetic.
+
 | option | gain in the shard | why not |
 | --- | --- | --- |
-| an Exp-Golomb code for the steps, and a short code for a tag that the chunk has had (2c58ed3e) | 1.3 MB | it made a feed shard's build a fifth dearer, and its digest by nearly a half. A width for each 16 steps also suits bursts better |
-| a table of posts in each file, to which entries point | about 60 MB, which would reach 40 GB | a page would make 50 random reads where it makes one, and so would merges and digests for every row. The gain shrinks as shards are added, since a post is in a shard only about three times. It also comes close to not storing the entries. Not built |
+| an Exp-Golomb code for the steps, and a short code for a tag that the chunk has had (2c58ed3e) | 1.3 MB | a feed shard's build took 1.2 to 1.3 times 0.10.0's CPU with it, and 1.13 times without. A width for each 16 steps also suits bursts better |
+| a table of posts in each file, to which entries point | about 60 MB, which would reach 40 GB | a page would make 50 random reads where it makes one, and so would merges and digests for every row. The gain shrinks as shards are added, since a post is in a shard only about three times. It also comes close to not storing the entries |
 | no tags | 20 MB, which would make the quarter | a page that the hot set fails would take a third round trip. If each hot set kept all restaurants, which is 100 MB at full scale, that would be rare. **This is the next thing to try** |
 | no tags behind a feed's first 128 entries | 9 MB | the same for each page of 200 entries |
-| a file's own numbers for frequent tags, followers and authors | about 15 MB at `box`, and a third as much at full scale | it suits the small benchmark, needs memory for each file, and ends the copying of chunks in merges. Not built |
+| a file's own numbers for frequent tags, followers and authors | about 15 MB at `box`, and a third as much at full scale | it suits the small benchmark, needs memory for each file, and ends the copying of chunks in merges |
 | no id in a follow | 10 MB | it settles two events of one millisecond, and digests hash it |
 | chunks of more than 255 entries | 2 MB | only because the benchmark's feeds are just over that length |
 
 ## Wrong guesses
 
 - I expected the "older chunks" to compress with a library, since `gzip` had saved 26% on a tiny cluster. There, each post lay in its window many times.
-- Packing bit by bit through a writer's fields cost twice what I had reckoned. Lists, whose loops keep their state in registers, won back about half.
+- Packing bit by bit through a writer's fields cost several times what I had reckoned. The cost follows the number of instructions, so lists with tight loops won back only part of it.
 - Reading a little ahead in each run of a merge gained nothing, since that read stalls just as the later one would. Touching 32 lines together took the merge from 14% of a feed shard's build to 11%.

@@ -6,6 +6,8 @@ Current, since release 0.11.0. It goes on from [move-disk](move-disk.md).
 
 In a move at full scale a row node wrote 33 GB and read 37, for a share of 13. That is 5.4 times the share, where the floor is 3 and a perfect move has 2: one write, and one read for the digest.
 
+Only the totals and the fetch were counted there. The other parts are arithmetic.
+
 | what | written, GB | read |
 | --- | --- | --- |
 | the saved fetch | 8 | 8, by the presort |
@@ -22,7 +24,7 @@ Meanwhile the node's cache, which is about half of its memory, stood empty until
 | The presort takes fresh blocks from memory | The fetch is still saved, but no longer read back while the presort keeps up |
 | A large first file's posts and counters are cached after its build | The catch-up reads only follows, so the store's upkeep caches the rest beside it. The copy is still not verified before that is done. At full scale the content shard had been each node's last, by 7 s, and this is a third of its second pass |
 
-These are the process's own counts in `bench node --only row --fraction 0.2`, from its start to the end of its digests. The node has half of a real one's shards, and a tenth of its memory. Each line is one or two runs.
+These are the process's own counts in `bench node --only row --fraction 0.2`, from its start to the end of its digests. The node has half of a real one's shards, and a tenth of its memory. Each line is one or two runs, from before the last change to the code of texts.
 
 | code | written, GB | read | holds | times that |
 | --- | --- | --- | --- | --- |

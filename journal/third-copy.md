@@ -51,6 +51,7 @@ and gets a sibling's files. That needs no fetch and no sort, and [replay-or-ship
 | 0.005 of the full size, on eight cores of a busy machine, before and after that pace and the read-ahead | 58, 45 | 81, 59 |
 
 **These rows do not compare the two designs,** since the pace differs too. Three builds under the new pace were not timed, so the choice rests on arithmetic and on prototypes: those moved `box` in 49 to 64 s with two copies a side, and in 74 to 92 s with three under like settings.
+In three of the six runs, the disk slowed down once about 8 GB had been written, so six copies at once would write half of their 16 GB after that.
 Three at once is what `BuildOrder.first` gives for a small or held move. The third copy took 25 to 34 s at `box`, where 2.7 GB at the copying rate of 128 MiB/s need 20. So `whole_s` is over its goal of 85 s.
 
 - A small move builds all three. Its time is the trial's, so it would only lose a copy for a while. So does a held move, which is in no hurry.

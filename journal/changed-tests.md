@@ -364,3 +364,59 @@ These ran a program older than 0.9.3 beside the current one. The handshake now r
 | [A partition without a majority must stop reads](limits-of-verification.md) | `LostMajorityTest` | Sound for pages and for a post's counters. The entry says which reads it does not cover |
 
 [Old short texts](old-short-texts.md) and [clocks that are all fast](refresh-clocks.md) have no proof, claim none, and stay known issues.
+
+### Three upgrade scripts, read later
+
+A model that wrote none of them compared each with its form at 6846099f. All three pass on 9460e999.
+
+| script | change | verdict |
+| --- | --- | --- |
+| `refilled_side_that_missed_the_upgrade_refuses_repeats`, which is now `abandoned_side_that_missed_the_upgrade` | It begins on 0.9.3, since no older node can run beside this release | Stricter. It passed if the refill was refused, or if a repeat got 200. It now requires both, that no log is set aside, and three duplicates on each side. It no longer requires that the refusal names a release |
+| `side_refilled_after_the_upgrade_counts_as_a_copy` | It begins on 0.9.3, and runs `archive claim` for both sides | Looser by that command, like the archive's other scripts. It shows that a refilled side can be claimed and purged, and no longer that it becomes an owner unaided |
+| `colliding_likes_stop_reads_in_the_upgrade` | It stops all nodes, and then requires a verification and one read. It had read all through a rolling restart | As strict for the cause, since it compares the digests of 0.9.0's copies with a new one. Looser for reads in a rolling restart. Its earlier form, begun on 0.9.3, passed once on 9460e999: none of 113 reads failed |
+
+## Release 0.11.0
+
+A model that wrote none of them read the changes to existing tests and fault scripts between 9460e999 and 03de36d6. Of the history checker, it read the rules that a change could loosen, and not the new claims. It judged by reading, and planted no bug. Cases that were only added are not listed.
+
+### Looser
+
+Each follows a change of the product. None concerns a lost event or a wrong answer.
+
+| test | change | what is no longer required |
+| --- | --- | --- |
+| `StandingTest`, the starved gateway | It is back after 5 s and has its whole share after 7, where it had 2.5 | A quick return. It must still stand aside within a second |
+| `StandingTest`, the gateway that fills its hot set | Both waits are 3 s, where they were 0.5 and 1.5 | That it stands aside within half a second of the others' being warm |
+| `StandingTest`, the gateway that is starved only under traffic | It is replaced by one that can take 40% of a share, and must settle between 20% and a whole one | Anything of a gateway that is starved by any traffic at all. The old case bounded how often it took some |
+| `ThrottleTest.workOnAFullMachineGetsItsFloor`, and `HeadroomTest` | They are deleted with the pace that followed a machine's idle time | A least share of a full machine. `BackgroundPriorityTest` requires only that a starved idle thread gives up, which it does at a fiftieth |
+| `HoldsAgainTest.thePlanCountsTheEntriesThatReferencesStandFor` | Its posts have random ids, times and restaurants. The bounds are the same | That the plan is within twice the disk that is used, for data that packs well. Its lower bound is stricter, since this data packs badly |
+| `LongReadsTest.aRowStoreFreesSuchAFeedAlsoIfNobodyReadsIt` | It has 200 readers where it had 50. Under a quarter must still be left | Little. What rightly stays is now a smaller part, so more garbage could pass. It still fails if none is freed |
+| The simulation's `Clients` | In runs that take the cluster version away, a 501 that names the upgrade stays out of the history | That this 501 ends with the upgrade, in those runs. They still fail if any of such a write was saved |
+
+### Changed because the promise has changed
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ParticipantsTest`, the two long moves | The shards go on 17 s sooner, and the list node digests a second time for the late copy | As exact. The third copy's deadline from the start is the same |
+| `ParticipantsTest.aNewLeaderVerifiesALateCopyAfresh` | It counts the list node's digests, and not a serving row node's | As strict |
+| `ShadowTrafficCheckTest.aThirdCopyThatHasJustEndedItsDigestsIsTriedToo` | The other two copies digest for 1.2 s a shard | As strict. Otherwise the third would be left behind, which is another case |
+| `StandingTest`'s three cases of the worst third | They require weights | Replaced on purpose. The weights must be in the order of the gateways' health, and have a least sum |
+| Three cases of `BackgroundPaceTest` | Deleted with the gentle start, and with the status that named a node | Nothing is left for them to test |
+| Three cases of `DiskTurnsTest`, and `ReplayPaceTest` | They test the shared clock and the fixed pace | As exact. The bound after a stall is now about 2 ms, where it was 250 |
+| `RelaysTest.relaysOfferToDeriveOnlyForALogNodeThatIsShortOfTime` | Relays must now offer to derive every chunk | Reversed on purpose |
+| `OverflowTest` | The overflow may have an eleventh extent | As strict. Data is still offered ten |
+| `ForecastTest`, `NodeMemoryTest`, `LocalPlanTest` and `ClusterVersionTest` | They expect other sizes, or the new version | As exact |
+| `RefreshCheck` | A mute or a block between two pages allows 410 | The contract says so. Traffic without them is judged as before |
+
+### As strict, or stricter
+
+- `RaisedLimitTest` loads 3,200 posts where it loaded 1,600, since relays spare the log most of its work. Every bound is the same. The fetch must be as far from done before the raise, and has twice the data for the 5 s after it.
+- `SharedDiskTest` has texts that do not pack, so that its copies are as large as they were.
+- `Floors` keeps a session's counters under the session, and not under its viewer. Those were the same in all earlier traffic.
+- Three scripts give `--list-copies 1`, so their clusters are what they were. On four cores, a local cluster still has one list copy by default.
+- Every search for erased texts also unpacks the row files. Without that, the packing would have made those searches pass in vain.
+- `FirstCutTest`'s expected failure became an assertion, and `UpgradeIT` also rolls from 0.10.0.
+- `RelaysTest` allows 1.02 copies where it allowed 1.3. `WrittenBlocksTest`, `TrickleTest`, `Nemesis`, `Stall` and `starved_gateway_keeps_its_traffic` require more.
+- The simulation no longer excuses the loss of a list node whose shards all have a spare.
+
+Random runs now have a reader of the stream, a watcher, mutes and blocks. So each seed plays another story than before, and a seed that once failed no longer repeats that failure.

@@ -3,7 +3,7 @@
 A model that wrote none of this release's code read its changes, and ran the unchanged programs as separate processes on four cores, with the data centers 60 ms apart. The load and the checker share no code with the project, and are not in this repository.
 Each line is one run. The seeds choose the faults and the events, but threads and timing differ between runs. [The changed tests](../changed-tests.md#release-0100) were judged separately.
 
-**No run here is on the final code.** The last was on 55c87179, before the keyed views, the daily verification, the changes to imports and the header `Feedshift-Time`. A last run was planned, but no cores were free for it.
+**No run here is on the final code.** The last was on 55c87179, before the keyed views, the daily verification, the changes to imports and the header `Feedshift-Time`. A last run was planned, but no cores were free for it. [Later checks](checks-of-0.11.0.md#what-was-left-of-0100) ran the final code, and found the cause of needless 409s like those below.
 
 ## Faults under load
 

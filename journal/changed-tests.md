@@ -377,7 +377,7 @@ A model that wrote none of them compared each with its form at 6846099f. All thr
 
 ## Release 0.11.0
 
-A model that wrote none of them read the changes to existing tests and fault scripts between 9460e999 and 03de36d6. Of the history checker, it read the rules that a change could loosen, and not the new claims. It judged by reading, and planted no bug. Cases that were only added are not listed.
+A model that wrote none of them read the changes to existing tests and fault scripts between 9460e999 and 03de36d6, and two later ones in `SafeMoveTest` and `ChangingMachinesTest`. Of the history checker, it read the rules that a change could loosen, and not the new claims. It judged by reading, and planted no bug. Cases that were only added are not listed.
 
 ### Looser
 
@@ -405,12 +405,13 @@ Each follows a change of the product. None concerns a lost event or a wrong answ
 | Three cases of `DiskTurnsTest`, and `ReplayPaceTest` | They test the shared clock and the fixed pace | As exact. The bound after a stall is now about 2 ms, where it was 250 |
 | `RelaysTest.relaysOfferToDeriveOnlyForALogNodeThatIsShortOfTime` | Relays must now offer to derive every chunk | Reversed on purpose |
 | `OverflowTest` | The overflow may have an eleventh extent | As strict. Data is still offered ten |
-| `ForecastTest`, `NodeMemoryTest`, `LocalPlanTest` and `ClusterVersionTest` | They expect other sizes, or the new version | As exact |
+| `ForecastTest`, `SafeMoveTest`, `NodeMemoryTest`, `LocalPlanTest` and `ClusterVersionTest` | They use or expect other sizes, or the new version | As exact |
 | `RefreshCheck` | A mute or a block between two pages allows 410 | The contract says so. Traffic without them is judged as before |
 
 ### As strict, or stricter
 
 - `RaisedLimitTest` loads 3,200 posts where it loaded 1,600, since relays spare the log most of its work. Every bound is the same. The fetch must be as far from done before the raise, and has twice the data for the 5 s after it.
+- `ChangingMachinesTest.aPauseStopsTheNewCopiesOfARebalanceButNoRepair` pauses once a copy is under way, and not after 3 s, by when that copy had ended. Its assertions are the same, and it now makes sure that the pause meets a running copy.
 - `SharedDiskTest` has texts that do not pack, so that its copies are as large as they were.
 - `Floors` keeps a session's counters under the session, and not under its viewer. Those were the same in all earlier traffic.
 - Three scripts give `--list-copies 1`, so their clusters are what they were. On four cores, a local cluster still has one list copy by default.

@@ -30,7 +30,7 @@ The load sends every kind of event and read, with sessions, refreshes, retries t
 | 03de36d6 | 1114 | Spare list copies. Power cuts of nodes and of a side, kills, cuts and an emptied disk, beside moves, purges and new views | 14,633 | passed |
 | 03de36d6 | 1115 | Moves of 130 MB on one machine, with kills, pauses and three emptied disks. No status showed a copy that trailed a cutover | 8,463 | passed |
 
-The events do not count the closed groups, or the further volume that some runs had. In the last three runs no call got an error, and no read took over a second, except in a fault or just after it. Stand-ins gave 36 of their pages.
+The events do not count the closed groups, or the further volume that some runs had. In the last three runs no call got 429 or 503, and no read took over a second, except in a fault or just after it. Stand-ins gave 36 of their pages.
 After each purge, all files were searched for deleted texts. Only the last search of a run unpacked the row files.
 
 ## Single trials
@@ -58,7 +58,7 @@ These ran on 9460e999, and found no bug.
 | The load with seed 1101: kills, pauses and cuts, beside moves, purges, new views and an archive in a folder | It passed, with 18,759 events |
 | The load with seed 1102: a refill, an emptied disk and kills, beside purges. The archive was a stand-in for S3 that refused or lost the answer to a quarter of all uploads | It passed, with 21,540 events. The bucket was searched too |
 | A list node at 177% of its room is killed and started three times, the last two with only 505 and 350 MiB of disk left | All 100 sampled pages were right each time, and after a move |
-| Five of the batchers' fault scripts that CI does not run | They passed. Four more were cut off by the run's time limit, or never began |
+| Six of the batchers' fault scripts that CI does not run | They passed. Three more were cut off by the run's time limit, or never began |
 
 **Needless 409s.** Tokens of 0.9.3 and 0.10.0 that had lost nothing were tried on both sides after an upgrade, a cold backup, its restore, and a refill of each side.
 Only a token of 0.9.3 whose last read was on the refilled side got 409, and the token in that answer worked. That is [the rule for older tokens](../home-eras.md#older-tokens), which the manual had lacked.

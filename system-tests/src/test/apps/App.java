@@ -20,7 +20,7 @@ public class App {
     Entry entry = reads.post(author, "1", author, null, null);
     long likes = entry.getCounters().getPost().getLikes();
     System.out.println(entry.getAuthor() + ": " + entry.getText() + ", " + likes + " like");
-    Counters counters = reads.counters(List.of(author), null, null, author, null);
+    Counters counters = reads.counters(List.of(author), null, null, author, null, null);
     System.out.println("reviews " + counters.getUsers().get(author).getReviews());
 
     // This client refuses an answer with a field that the document lacks.

@@ -1,6 +1,6 @@
 # Busy hosts on one machine
 
-Current.
+Current. Since these first runs, a list node has a [spare](spare-list-copies.md) and a [stand-in](stand-ins.md).
 
 ## The problem
 

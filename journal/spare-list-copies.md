@@ -32,6 +32,28 @@ A spare is barred whenever any list copy of its shard is. Otherwise one that was
 - We took "zones in turn" to be enough for pairs. A test over 16 to 120 machines failed at 39: the largest zone's last two nodes stood side by side. `deploy` now swaps them with earlier ones.
 - A node first took every shard that was not its own for a spare, so that it needed no setting. `bench node` gives a list node shards that its file does not, and would have measured them as spares.
 
+## The runs
+
+These ran `bench --scale box --seed 7301 --starve all --baseline-s 25 --after-s 20` on an otherwise idle 32-core machine. The nodes of 6846099f and of 5bd55cb0 took turns, under the newer one's generator. No call failed, and `wrong` was 0 in all six.
+
+| | 6846099f, one list copy | 5bd55cb0, two |
+| --- | --- | --- |
+| **page p99 in the worst 10 s, ms** | 44.3, 42.8, 38.4 | **10.0, 9.7, 9.4** |
+| the same in the baseline | 37.4, 36.9, 37.4 | 6.2, 6.5, 6.5 |
+| of which the slow pages waited for their row | 36, 36, 35 | under 0.4 |
+| the same on the row store | 7.8, 7.2, 7.9 | 7.8, 7.4, 7.7 |
+| cores of all list nodes in the baseline | 1.9, 1.6, 1.7 | 2.1, 2.1, 2.2 |
+| the move, s | 128, 115, 131 | 119, 112, 117 |
+| the same until every copy is verified | 128, 115, 131 | 151, 143, 148 |
+| loading the history, s | 86, 68, 65 | 94, 97, 97 |
+
+The real host was busy in the first old run. The unmeasured warm-up had 550 to 900 ms in both, nearly all of it outside the gateways' stages.
+
+The newer commit has many other changes, and it was not timed with one copy. So these runs do not give the spares' gain by itself. But the wait for the row was nearly all of the old tail, and no other change gives that call a second node in the baseline.
+**Loading took over two fifths longer.** Each list node applies twice the events, which is the likeliest cause. A run with `--list-copies 1` would tell. If it is so, a node could put its spares off while an import runs.
+
+On real processes, killing each list node in turn, and one again through a move and a rollback, failed none of 3,984 reads. The slowest took 0.22 s on a crowded machine (`faults/stores/lost_list_node_fails_reads.py`).
+
 ## What is left
 
 - A mismatch in either list copy before the cutover has both replayed, so the shard answers no reads meanwhile, as with one copy.

@@ -26,4 +26,6 @@ The optional views have no stand-in, since a shard's verification may be older t
 
 In the simulation, with the list node paused for 40 ms of every 80, no page took 15 ms while the shard waited for its cutover. Without stand-ins they took the length of a pause.
 
+In three runs at `box` with one machine of each role starved, 0, 6 and 0 pages came from a stand-in. Those clusters had spare list copies, which come first. No run has timed stand-ins beside a lone list copy.
+
 **It helps only between a shard's verification and its cutover,** so it cannot lower the worst 10 s of a run by itself. The baseline and the backfill need the spare copies.

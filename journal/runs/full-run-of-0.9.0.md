@@ -8,9 +8,37 @@
 
 One machine cannot carry those rates or that data. All of them share one loaded history.
 
+## The method and the figures
+
+**The move ends with right answers and no failed call. Pages have a p99 of 22 ms over the run, but miss 30 ms in their worst 10 s. The move and the acknowledgements miss their floors too.** This is one run.
+
+It was `bench --scale full --seed 903117` at 21038ff, a little before release 0.9.0's last fix, through [`machines/run`](../../docs/benchmark.md#separate-machines): 2.2B entries, 300,000 events and 20,000 pages a second.
+Nodes had `deploy`'s defaults but for `--write-gateways 3`, TLS between them and [tuned machines](../../docs/deploying.md#tuning-a-machine), and did not run as root. [full-0.9.0.json](full-0.9.0.json) is its last line, and [full-0.9.0.svg](full-0.9.0.svg) its plot.
+
+The **374** cores were small shared virtual machines with 4 GiB a core, in two sites 60 ms apart, taken as they came. Each site had 11 log nodes of 3 cores, 15 row nodes, 10 list nodes and 12 gateways of 4, and 3 control nodes of 2.
+Another 36 machines sent the load. They lost 0.07 to 0.85 cores to their hosts on average, and up to 2.2 at times. Six of them had failed the check before the run, and were kept. Bare messages were not timed.
+
+| | baseline | move | `finish` | after | floor |
+| --- | --- | --- | --- | --- | --- |
+| page p99, worst 10 s | 26 | **31** | **34** | **35** | 30 |
+| page p50, p99 and p99.9 | 6, 20, 39 | 7, 22, 43 | 7, 28, 53 | 8, 24, 51 | |
+| pages that needed no gather | 99.1% | 98.9% | 98.6% | 98.8% | 95% |
+| p50 and p99 of the other pages | 8, 24 | 9, 26 | 12, 37 | 13, 33 | |
+| ack p99 | **39** | **63** | **48** | **46** | 25, and 1.25 times the baseline's |
+
+In the worst 10 s, the slow pages spent nearly all of their time outside the gateways, where the load machines' own waits count too. The move slowed acknowledgements by **1.64** times.
+
+| | | floor |
+| --- | --- | --- |
+| wrong answers and failed calls | 0, in 18.2M checked answers | 0 |
+| the move | **144 s** | 120 s |
+| longest delay of a read by a cutover | 327 ms | 1 s |
+| longest time until an event shows | 1.1 s | 3 s |
+| loading the history | **612 s** | 480 s |
+
 ## The first round
 
-[The manual](../../docs/performance.md#full-scale) has the method and the main figures. Both rounds ran once, at 21038ff5, on 518 cores with the load machines. Every question got a miss for an answer.
+Both rounds ran once, at 21038ff5, on 518 cores with the load machines. Every question got a miss for an answer.
 
 | | 0.8.0 | this run |
 | --- | --- | --- |

@@ -34,7 +34,7 @@ This was the only start, and it used 228 core-hours. The hosts differed: bare pa
 | seconds for a build, and the share of its cores that computed | 50, 67% | 42, 89% |
 | seconds for the catch-up | 13 | 7 |
 | GB written and read | 33, 37 | 21, 15 |
-| GB of row files for one copy, after the run | 68 in 0.9.0's run | 61 |
+| GB of row files for one copy | 68 in 0.9.0's run | 61 |
 
 ## Requests
 
@@ -57,7 +57,7 @@ This was the only start, and it used 228 core-hours. The hosts differed: bare pa
 
 ## What stands in the way
 
-1. **The fetch is still two fifths to a half of the move.** The west's log machines and row machines each had a third of their cores idle, so its 71 s are the log's fixed rate. A higher rate would cost acknowledgements, which already miss their floor.
+1. **The fetch is still two fifths to a half of the move.** Log machines and row machines each had about a third of their cores idle, so I take the west's 71 s for the log's fixed rate. A higher rate would probably cost acknowledgements, which already miss their floor.
 2. **Slow relays still hold the others.** The substitutes let eleven eastern machines end 20 s before the four slowest, but those eleven took 25 s longer than the west's.
 3. **A quorum does not help when two copies of a shard are slow.** Four of fifteen machines were late, and every shard waits for the last one.
 4. **A build cannot begin before the fetch has ended,** and a row machine needs 100 s of all its cores. So 120 s needs more row machines or a build that overlaps the fetch, and 60 s needs both.

@@ -69,7 +69,7 @@ The earlier run tried the same tokens again and again, so this rule can explain 
 | script | on 0.9.3 |
 | --- | --- |
 | `new_cluster_from_an_export_keeps_old_short_texts` | It passes. It guards a procedure that already worked |
-| `pandas_recipe_drops_texts` | Its set-up fails, since that release's recipe does not run on this pandas, 1.5.3 |
+| `pandas_recipe_drops_texts` | Its set-up fails, since that release's recipe does not run on this pandas, 1.5.3. A later run with pandas 3.0.6 failed five of its six checks on 0.9.3, and none on 0.11.0 |
 | `drill_on_the_earlier_release_erases_the_upgraded_originals_posts` | It needs `archive claim`. Without that step, the drill erased nothing |
 
 ## Not tried

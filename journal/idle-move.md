@@ -2,6 +2,8 @@
 
 Current. It replaces the rests of [pace](pace.md) and the time slots of [move-pipeline](move-pipeline.md#time-slots-at-the-disk). Their code, with `Headroom` and the gentle start, is in 9460e999.
 
+On a quiet host, `box` now [moves in 59 s at an ack ratio of 1.22 and 1.36](#the-result), where 0.9.3 takes 77 to 84 s at 2.5 to 3.6. So the time just meets its floor, and the ratio missed its own in one run of two. The third copy is verified after 94 to 96 s, which is later than in 0.9.3.
+
 ## The problem
 
 Release 0.10.0 moved `box` in 80 to 86 s, and its ack p99 rose from 9.7 ms to 28. The floors are 60 s and 1.25 times. Four throttles had each traded one figure for the other.
@@ -79,8 +81,8 @@ The second series is a9e47e64, which keeps a row node's idle threads and all its
 | 6 | 2; the log at 0.2 | 82 | **1.04** | 107, 1.08 | none |
 
 - **The compilers make the first second.** A move gives ten JVMs cold code at once. Confining their compilers cured it, where a slow start of the log only halved it. So the gentle start stays deleted.
-- **Requests take about half of any set of cores.** On 8 cores the builders got 3.3, and wrote 280 to 310 MB/s whatever the depth. They needed 125 CPU-s, so the builds took 34 to 39 s, where 21 s had done on all cores. Digests were held the same way, and deeper reads gained nothing.
-  So the idle threads now have a third of the cores to themselves.
+- **Requests seem to take about half of any set of cores.** On 8 cores the builders got 3.3, and wrote 280 to 310 MB/s whatever the depth. They needed 125 CPU-s, so the builds took 34 to 39 s, where 21 s had done on all cores. Digests were held the same way, and deeper reads gained nothing.
+  So the idle threads now have a third of the cores to themselves. That took 10 s off the digests, and [nothing off the builds](#the-result).
 - **Copying the third copy at 40% of the full rate** took 29 s at an ack p99 of 10.4 to 10.8 ms. At 50% it took 25 s at 10.6 to 11.4, and at 70% no less. We took 40%.
 
 ### The slow spell
@@ -89,10 +91,45 @@ It came in three of the six runs, each time after about 8 GB, even at 280 MB/s. 
 The study's C program suffered for 18 s more even at 150 MB/s, so slowing down is not enough. All writes therefore stop for 50 times as long as a stall, up to a second. Pauses are paid from a budget of 2 s for each gigabyte written, so that a disk that always stalls cannot stop a move.
 These constants come from that reasoning, and were not tuned. The pause has not been measured by itself.
 
+## The result
+
+Release 0.9.3 (6846099f) and 83e5107b took turns on one machine of 32 cores, with the same generator, a warm-up of 20 s and a baseline of 25 s. Each run had a new cluster and ended without `finish`. None had a wrong answer.
+The candidate has all of 0.11.0's changes, so this is not the gain of this entry alone.
+
+| code | move, s | until the third copy, s | baseline's ack p99, ms | ack ratio: move, until the third copy, worst 10 s | page p99, worst 10 s | CPU-s withheld by the host |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.9.3 | 124 | 124 | 199 | 0.52, 0.52, 1.18 | 208 | 2,664 |
+| new | 101 | 137 | 29.1 | 1.43, 1.35, 1.79 | 45.1 | 2,167 |
+| 0.9.3 | 84.5 | 84.5 | 9.7 | 3.58, 3.58, 9.54 | 76.3 | 5 |
+| new | **58.5** | 95.9 | 9.6 | **1.22**, 1.19, 1.47 | 11.1 | 14 |
+| 0.9.3 | 77.4 | 77.4 | 9.9 | 2.53, 2.53, 4.21 | 8.7 | 4 |
+| new | **58.7** | 93.9 | 9.0 | **1.36**, 1.29, 1.86 | 8.4 | 7 |
+
+These are the stages of the two quiet runs, for both data centers together. CPU is what each stage took above the baseline, in its six largest kinds of thread. The limits suppose 19 idle cores.
+
+| stage | s | CPU-s | the row nodes' bytes | its limit, s | the usual second's ack p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| fetch | 7 to 8 | 65: deriving and keeping 19, compilers 22, row loops 10, the log's scans 10 | 0.2 GB written | 5, at the log's rate; cores 3.5 | 11.8, 14.1 |
+| builds | **37** | 195: builders 125, list digests ahead 35, compilers 22 | 10.8 GB written | **about 19:** 8 GB at 850 MB/s, and the rest at 300; cores 10 | 10.0, 10.2 |
+| catch-up, digests and trial | 14 | 80: digests 30, compilers 17, live work and loops | 11.1 GB read | 12 in slices of 256 KiB, with the trial 14; cores 4 | 9.7, 10.2 |
+| the third copy | **35 to 37** | 155, with the row store's serving | 5.9 GB written and 15.6 read | 13 at the full copying rate; 25 at 40% of it | 10.3, 10.6 |
+
+- **The builds still get only 3.4 cores,** though they now have ten of their own, and they wrote 291 MB/s in both runs. So requests taking half of the cores is not the whole cause. On all cores they took 21 s.
+  My next guess is that the kernel wakes an idle thread on a core that another idle thread already has, since it counts that core as free. The pauses or the clock could also be the limit. Nobody has looked.
+- **The ratio's misses are three short stretches:** the fetch, at 11 to 20 ms; the two seconds in which the copies turn live, at 15 to 22; and in the last run a slow spell of 4 s at 16 to 24.
+  The fetch was calmer with the idle threads in the same eight cores, at 10.7 ms, and with the log at 0.2, at 9.6. That cost 2 and 5 s.
+- The slow spell was at most 24 ms, where it had reached 89. Two runs cannot credit the pause with that.
+
+### What to try next
+
+1. Find what holds the builds: read the idle threads' waits for a core, and count the pauses. Up to 16 s are there, and the third copy would then meet 0.9.3's time.
+2. Spend 4 of those seconds on the fetch, with a lower rate for a log that shares its machine.
+3. Keep the third copy's node confined until all its shards are verified. Today it counts as serving from the first one on.
+
 ## Overlapping the stages
 
 - **The catch-up is fetched during the builds** (`EarlyCatchUp`). In a full run of 0.10.0, a row node waited 3 to 6 s for 300 MB with its cores idle, and the ack p99 doubled meanwhile. It asks only for whole chunks, which end at the same places for all nodes, so the log derives each once. At `box` that fetch takes 0.3 s. Its gain has not been measured by itself.
-- **A shard's digest beside other shards' builds** was not built. At `box` both are bound by the same few cores, so only their sum counts. At full scale they keep 67% and 71% of the cores busy, and the content shard ends last in both. Each early shard would also need a catch-up of its own from the log.
+- **A shard's digest beside other shards' builds** was not built. At `box` both use the same few cores and the same disk, and it could save at most the digests' 12 s. At full scale they keep 67% and 71% of the cores busy, and the content shard ends last in both. Each early shard would also need a catch-up of its own from the log.
 
 ## Options that lost
 
@@ -107,7 +144,7 @@ These constants come from that reasoning, and were not tuned. The pause has not 
 
 - I first judged starvation by one thread's wait alone (d64162f3). A thread then waited 3 s on a half-idle machine, its node gave its builds up, and that run had the worst ratio of all. Now the wait must come twice, with no idle time on the thread's cores in between.
 - I expected 24 of a machine's 32 cores to stand in for a smaller machine. With the other eight full, a cold move there had a ratio of 2.9, and warm ones 1.4 and 1.7. I take it that the kernel, which judges the load of all 32, had stopped searching for free cores.
-- I took the slower builds for the disk's doing, and spent most of the first series on its settings.
+- I took the slower builds for the disk's doing, and spent most of the first series on its settings. Then I took them for a lack of cores, and more cores did not help.
 
 ## Not measured
 

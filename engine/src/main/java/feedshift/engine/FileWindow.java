@@ -11,7 +11,7 @@ final class FileWindow {
   private static final int SCAN_BYTES = 64 << 10;
 
   /** Past the page cache nothing reads ahead, so each read is longer. */
-  private static final int UNCACHED_SCAN_BYTES = 512 << 10;
+  private static final int UNCACHED_SCAN_BYTES = 1016 << 10;
 
   /** How far a scan keeps the disk ahead of itself. */
   private static final int READ_AHEAD_BYTES = 8 * SCAN_BYTES;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The nodes of a local cluster, and their share of this machine. */
 public final class LocalPlan {
   static final String HOST = ClusterConfig.LOCAL_HOST;
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int CORES = 32;
   private static final boolean SMALL_MACHINE = CORES <= 4;
   private static final int PORTS_PER_NODE = 3;
   private static final int MOST_GATEWAY_HEAP_MB = 1536;
@@ -35,7 +35,7 @@ public final class LocalPlan {
       List.of(
           new Group("gateway", 2, 2, List.of(Role.GATEWAY)),
           new Group("log", 3, 3, List.of(Role.LOG, Role.CONTROL)),
-          new Group("row", 3, 3, List.of(Role.ROW)),
+          new Group("row", Integer.getInteger("lab.rows", 3), 3, List.of(Role.ROW)),
           new Group("list", 1, 5, List.of(Role.LIST)));
 
   private LocalPlan() {}
@@ -62,7 +62,7 @@ public final class LocalPlan {
                 Secrets.next(),
                 Objects.requireNonNullElse(partitions, SMALL_MACHINE ? 2 : 4),
                 Objects.requireNonNullElse(shards, 16),
-                3,
+                Integer.getInteger("lab.rows", 3),
                 SMALL_MACHINE ? 100 : 50,
                 DeployPlanner.INJECTED_LIST_MICROS,
                 DeployPlanner.INJECTED_ROW_MICROS,

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The nodes of a local cluster, and their share of this machine. */
 public final class LocalPlan {
   static final String HOST = ClusterConfig.LOCAL_HOST;
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int CORES = 32;
   private static final boolean SMALL_MACHINE = CORES <= 4;
   private static final int PORTS_PER_NODE = 3;
   private static final int MOST_GATEWAY_HEAP_MB = 1536;

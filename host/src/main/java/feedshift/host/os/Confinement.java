@@ -65,7 +65,7 @@ public final class Confinement {
     }
     int first = Math.floorMod(place, cores.length);
     BitSet part = new BitSet();
-    for (int taken = 0; taken < cores.length / PART; taken++) {
+    for (int taken = 0; taken < Integer.parseInt(System.getenv().getOrDefault("LABCORES", "" + cores.length / PART)); taken++) {
       part.set(cores[(first + taken) % cores.length]);
     }
     return part;

@@ -144,7 +144,7 @@ public final class BenchCommand implements Callable<Integer> {
                     cluster,
                     gb == 0 ? WIDE_CLUSTER_GB : gb,
                     // Another release may not know the field.
-                    Objects.requireNonNullElse(listCopies, launcher == null ? 2 : 1),
+                    Objects.requireNonNullElse(listCopies, 1),
                     Duration.ofSeconds(plan.warmUpS()),
                     () -> hasTraffic(cluster.clusterFile(), plan)));
       }

@@ -34,7 +34,7 @@ public final class StandIns {
 
   /** Those that gateways are to use. A verification from before a hold is too old for that. */
   public long offered(int number, Shard shard) {
-    return finalChecks.hasPassed(number, shard)
+    return number < 0 && finalChecks.hasPassed(number, shard)
         ? allowed(shard) & fleet.live(number) & fleet.following(number, shard.version())
         : 0;
   }

@@ -150,3 +150,5 @@ These are the stages of the two quiet runs, for both data centers together. CPU 
 
 Nothing here has run on separate machines by itself, nor on the smallest deployment, whose nodes have lost their rests. Neither have `app`, `stars` and `social`, nor a view's build, which now gets a quarter of a node's cores on a shared machine.
 Less inlining was measured for a move, and not for a row node's reads.
+
+The switches of these trials are in commits 7a15d601 and 546d4e51, which main keeps only in its history.

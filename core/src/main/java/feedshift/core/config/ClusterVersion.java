@@ -16,12 +16,14 @@ public enum ClusterVersion {
 
   V0_10_0(3, "0.10.0"),
 
-  V0_11_0(4, "0.11.0");
+  V0_11_0(4, "0.11.0"),
+
+  V0_12_0(5, "0.12.0");
 
   public static final ClusterVersion OLDEST = V0_9_3;
 
   /** The version of this release. */
-  public static final ClusterVersion NEWEST = V0_11_0;
+  public static final ClusterVersion NEWEST = V0_12_0;
 
   private final int number;
   private final String release;

@@ -35,6 +35,8 @@ class OnlyLiveCopiesTest {
     bench.frozen.clear();
     assertRowCopiesAreKept();
     bench.runUntil(ShardState.IDLE);
+    bench.run(500);
+    assertThat(bench.store(LIST).digests).as("the replay is compared").isEqualTo(Layouts.SHARDS);
     assertThat(bench.shard(0).holders()).containsExactly(LIST);
   }
 

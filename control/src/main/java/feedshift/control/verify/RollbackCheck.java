@@ -20,6 +20,7 @@ public final class RollbackCheck {
   private static final long KEPT_MILLIS = 3_600_000;
 
   private final StoreNodeTracker fleet;
+  private final Verifier verifier;
 
   /** By shard, since when no verified row copy has been live and able to digest. */
   private final Map<Integer, Long> trailingSince = new HashMap<>();
@@ -30,8 +31,9 @@ public final class RollbackCheck {
   /** The shards whose rollback trusts the list copy, so that it keeps no witnesses. */
   private final BitSet trusted = new BitSet();
 
-  public RollbackCheck(StoreNodeTracker fleet) {
+  public RollbackCheck(StoreNodeTracker fleet, Verifier verifier) {
     this.fleet = fleet;
+    this.verifier = verifier;
   }
 
   /** Call in every round, for every shard, before the other methods. */
@@ -84,11 +86,26 @@ public final class RollbackCheck {
   public boolean keepsWitnesses(int number, Shard shard) {
     return !fleet.isSecondMove()
         && !trusted.get(number)
-        && !shard.hasMatchedList()
+        && uncompared(number, shard) != 0
         && verifiedRows(shard) != 0
         && shard.check().fault().isEmpty()
         && shard.seats().isSettled()
         && trailingMillis(number) < KEPT_MILLIS;
+  }
+
+  /**
+   * The list copies that may never have agreed with a row copy. The record has one bit for all of
+   * them, so a spare that missed the verification is known only by its node's last report.
+   */
+  public long uncompared(int number, Shard shard) {
+    if (!shard.hasMatchedList()) {
+      return Shard.LIST;
+    }
+    long unvouched = fleet.built(number) & fleet.unvouched(number, -1);
+    return Shard.LIST
+        & ((unvouched & ~fleet.away(number, KEPT_MILLIS)) | fleet.awaited(number, KEPT_MILLIS))
+        & ~fleet.lackingRoom(number)
+        & ~verifier.compared(number);
   }
 
   /**

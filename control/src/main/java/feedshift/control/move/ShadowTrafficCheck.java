@@ -6,13 +6,13 @@ import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.StoreLedger;
 import feedshift.control.verify.Verifier;
-import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.GatewayReport;
 import feedshift.core.api.ControlApi.ShadowTally;
 import feedshift.core.api.ControlApi.Shadowing;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -20,9 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proves a shard's row copies with shadow reads before it cuts over. A node gets an eighth of its
- * reads once it has no replay left and few of its digests, which has its code compiled. The share
- * rises to all once enough nodes are that far. When their digests have ended too, they must answer
- * quickly.
+ * reads once it has no replay left, which has its code compiled. The share rises to all once enough
+ * nodes are that far. When their digests have ended too, they must answer quickly.
  *
  * <p>Nothing here is recorded, so a new leader has the copies proven again.
  */
@@ -34,9 +33,6 @@ public final class ShadowTrafficCheck {
 
   /** Even code that is not compiled keeps up with fewer, so the share doubles in each period. */
   private static final int HEAVY_CALLS_PER_SECOND = 1000;
-
-  /** The share rises beside this last part of a node's digests, so that it is full at their end. */
-  private static final double LAST_DIGESTS = 1.0 / 3;
 
   /** The gateways take this long to hear of the full share. */
   private static final int NOTICE_PERIODS = 2;
@@ -62,13 +58,8 @@ public final class ShadowTrafficCheck {
     /** The latest periods since it last had background work. */
     final ArrayDeque<Period> window = new ArrayDeque<>();
 
-    /** How many row copies it holds, and how many of them have background work. */
-    int copies;
-
-    int working;
-
-    /** How many copies' worth of their digests those have done. Digests may run side by side. */
-    double digested;
+    /** Whether any of its row copies has background work. */
+    boolean isWorking;
 
     boolean isReplaying;
     boolean isFit;
@@ -77,7 +68,7 @@ public final class ShadowTrafficCheck {
     long shadowedPeriods;
 
     boolean takesShadows() {
-      return !isReplaying && working - digested <= LAST_DIGESTS * copies;
+      return !isReplaying;
     }
 
     /** Whether it is too early to take slow shadow reads for its fault. */
@@ -128,33 +119,28 @@ public final class ShadowTrafficCheck {
       double callsPerSecond) {
     this.isIdle = isIdle;
     for (Node node : nodes.values()) {
-      node.copies = 0;
-      node.working = 0;
-      node.digested = 0;
+      node.isWorking = false;
       node.isReplaying = false;
     }
     areOthersComing = false;
     for (int number = 0; number < loadedPeriods.length; number++) {
       Shard shard = ledger.shard(number);
-      for (int row : fleet.nodes(number, shard.holders() & Shard.ROWS)) {
-        node(row).copies++;
-      }
+      // A node that has only just got its first copies must be weighed too.
+      Arrays.stream(fleet.nodes(number, shard.holders() & Shard.ROWS)).forEach(this::node);
       areOthersComing |=
           (shard.phase() == Phase.BACKFILLING || (shard.check().wanted() && !shard.rowsAreRead()))
               && !shard.wish().paused()
               && !fleet.givesWay(number)
               && !isBlocked.test(number);
       long working = working(number, shard, isBlocked.test(number));
-      for (int copy : Shard.each(working & fleet.placed(number)).toArray()) {
-        Node node = node(fleet.node(number, copy));
-        node.working++;
-        node.digested += digestedPart(fleet.report(number, copy));
+      for (int row : fleet.nodes(number, working)) {
+        node(row).isWorking = true;
       }
       for (int row : fleet.nodes(number, working & ~fleet.built(number))) {
         node(row).isReplaying = true;
       }
     }
-    nodes.values().forEach(node -> weigh(node, node.working > 0, slowMicros));
+    nodes.values().forEach(node -> weigh(node, node.isWorking, slowMicros));
     stepsPerPeriod = callsPerSecond < HEAVY_CALLS_PER_SECOND ? STEP_PERIODS : 1;
     for (int number = 0; number < loadedPeriods.length; number++) {
       Shard shard = ledger.shard(number);
@@ -166,7 +152,7 @@ public final class ShadowTrafficCheck {
               & shadowTakers(number);
       long calm = shadowed & ~busyCopies(number);
       boolean isLoaded =
-          (shard.phase() == Phase.VERIFYING || shard.phase() == Phase.READY)
+          List.of(Phase.BACKFILLING, Phase.VERIFYING, Phase.READY).contains(shard.phase())
               && shard.wish().wantsRow()
               && !shard.wish().paused()
               && Long.bitCount(shadowed) >= Verifier.LEAST_ROW_COPIES;
@@ -191,8 +177,7 @@ public final class ShadowTrafficCheck {
   double secondsLeft(int number, double digestSeconds) {
     double period = BackgroundPace.PERIOD.toMillis() / 1e3;
     int rising = Math.ceilDiv(Math.max(0, RAMP_PERIODS - loadedPeriods[number]), stepsPerPeriod);
-    double beside = digestSeconds * (loadedPeriods[number] > 0 ? 1 : LAST_DIGESTS);
-    double ramp = Math.max(0, rising - beside / period);
+    double ramp = Math.max(0, rising - digestSeconds / period);
     long full = PASSING_PERIODS - Math.max(RAMP_PERIODS, loadedPeriods[number]);
     return (isIdle ? 1 : ramp + Math.max(1, full)) * period;
   }
@@ -207,14 +192,6 @@ public final class ShadowTrafficCheck {
         !isBlocked && (shard.phase() == Phase.BACKFILLING || shard.check().wanted());
     long done = willDigest ? fleet.digested(number, shard.check().cut()) : fleet.built(number);
     return rows & (~done | (shard.late() & fleet.digesting(number, shard.check().cut())));
-  }
-
-  /** A progress of 1 is still that of the replay. */
-  private static double digestedPart(@Nullable CopyReport report) {
-    if (report == null || report.digestCut() >= 0 || report.appliedCut() < 0) {
-      return 0;
-    }
-    return report.progress() < 1 ? report.progress() : 0;
   }
 
   private static void weigh(Node node, boolean isBusy, long slowMicros) {
@@ -327,7 +304,7 @@ public final class ShadowTrafficCheck {
   }
 
   private long busyCopies(int number) {
-    return fleet.on(number, row -> node(row).working > 0);
+    return fleet.on(number, row -> node(row).isWorking);
   }
 
   private long shadowTakers(int number) {

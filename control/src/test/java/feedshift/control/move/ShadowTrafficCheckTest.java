@@ -60,27 +60,28 @@ class ShadowTrafficCheckTest {
   }
 
   @Test
-  void theShareRisesBesideTheLastDigestsAndIsJudgedAfterThem() {
+  void theShareRisesBesideTheDigestsAndIsJudgedAfterThem() {
     List.of(ROW_A, ROW_B, ROW_C).forEach(row -> bench.store(row).digestMillis = 4000);
+    List.of(ROW_A, ROW_B, ROW_C).forEach(row -> bench.store(row).replayMillis = 5000);
     bench.command(Action.START);
-    bench.runUntil(() -> bench.shard(4).state() == ShardState.READY, 60_000);
-    assertThat(bench.shard(0).shadowing()).as("with three digests of eight left").isNull();
+    bench.run(4000);
+    assertThat(bench.shard(0).shadowing()).as("during the replays").isNull();
 
-    bench.runUntil(ShardState.READY);
+    bench.runUntil(() -> bench.allAre(ShardState.READY), 60_000);
     assertThat(shadowing().eighths()).isEqualTo(8);
     assertThat(bench.runUntil(ShardState.MOVED)).isBetween(1500L, 2500L);
   }
 
-  @Test
-  void theShareAlsoRisesBesideDigestsThatAllEndTogether() {
-    digestAllAtOnce(21_000);
+  @ParameterizedTest
+  @ValueSource(longs = {6000, 21_000})
+  void digestsThatAllEndTogetherHideTheRiseAndAreNotRepeated(long millis) {
+    digestAllAtOnce(millis);
     bench.command(Action.START);
-    bench.run(12_000);
-    assertThat(bench.shard(0).shadowing()).isNull();
 
     bench.runUntil(ShardState.READY);
     assertThat(shadowing().eighths()).isEqualTo(8);
     assertThat(bench.runUntil(ShardState.MOVED)).isBetween(1500L, 2500L);
+    assertThat(bench.store(ROW_A).digests).isEqualTo(Layouts.SHARDS);
   }
 
   @Test
@@ -184,7 +185,7 @@ class ShadowTrafficCheckTest {
     bench.command(Action.START);
     bench.runUntil(ShardState.READY);
     assertThat(shadowing().avoided()).containsExactly(ROW_C);
-    assertThat(shadowing().nodes()).containsExactly(ROW_A, ROW_B);
+    assertThat(shadowing().nodes()).containsExactly(ROW_A, ROW_B, ROW_C);
   }
 
   @Test
@@ -198,7 +199,7 @@ class ShadowTrafficCheckTest {
     bench.run(40_000);
     assertThat(bench.shard(0).detail()).contains("digests on row-6, row-7");
     List.of(ROW_B, ROW_C).forEach(node -> bench.store(node).holdsDigests = false);
-    assertThat(bench.runUntil(ShardState.MOVED)).isBetween(7000L, 8500L);
+    assertThat(bench.runUntil(ShardState.MOVED)).isBetween(1500L, 2500L);
   }
 
   @Test

@@ -51,6 +51,9 @@ class Kit:
     def on(self, host: str) -> list[Node]:
         return [node for node in self.nodes if node.host == host]
 
+    def data_dirs(self, host: str) -> list[Path]:
+        return [Path(node["data_dir"]) for node in self.cluster["nodes"] if node["host"] == host]
+
     def having(self, role: str, dc: str | None = None) -> list[Node]:
         return [node for node in self.nodes if role in node.roles and dc in (None, node.dc)]
 

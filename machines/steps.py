@@ -62,7 +62,8 @@ def tune(part: Part) -> None:
 def wipe(part: Part) -> None:
     """Stops the nodes and deletes their data."""
     stop(part)
-    shutil.rmtree(HOME, ignore_errors=True)
+    for folder in (HOME, *part.kit.data_dirs(part.host)):
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def vet(part: Part) -> None:
@@ -130,12 +131,25 @@ def start(part: Part) -> None:
     shutil.rmtree(RELEASE, ignore_errors=True)
     shutil.copytree(part.kit.folder / "release", RELEASE)
     subprocess.run(["chmod", "-R", "a+rX", RELEASE], check=True)
-    subprocess.run(["install", "-d", "-o", USER, HOME], check=True)
+    subprocess.run(["install", "-d", "-o", USER, HOME, *part.kit.data_dirs(part.host)], check=True)
     files = ["cluster.json", *(["cluster.json.tokens"] if part.loads() else [])]
     subprocess.run(["install", "-o", USER, "-m600", *files, HOME], cwd=part.kit.folder, check=True)
     for node in part.nodes():
-        words = ["node", "--config", "cluster.json", "--name", node.name, "--metrics", *flags]
-        launch(node.name, [RELEASE / "bin/feedshift", *words], part.out / f"{node.name}.log", USER)
+        launch_node(part, node, flags)
+
+
+def revive(part: Part) -> None:
+    """Starts the installed nodes that are not running, as a machine does after a power cut."""
+    time.sleep(max(0, part.at - time.time()))
+    for node in part.nodes():
+        if not is_running(node.name):
+            print(f"{node.name} starts at {time.time():.1f}")
+            launch_node(part, node, [])
+
+
+def launch_node(part: Part, node: Node, flags: list[str]) -> None:
+    words = ["node", "--config", "cluster.json", "--name", node.name, "--metrics", *flags]
+    launch(node.name, [RELEASE / "bin/feedshift", *words], part.out / f"{node.name}.log", USER)
 
 
 def ready(part: Part) -> None:
@@ -212,14 +226,18 @@ def launch(
     return process
 
 
+def is_running(name: str) -> bool:
+    file = PID_FILES / name
+    pid, _, born = (file.read_text() if file.exists() else "").partition(" ")
+    return bool(born) and birth(int(pid)) == born
+
+
 def end(name: str) -> None:
     file = PID_FILES / name
-    if file.exists():
-        pid, born = file.read_text().split()
-        while birth(int(pid)) == born:
-            os.kill(int(pid), signal.SIGKILL)
-            time.sleep(0.2)
-        file.unlink(missing_ok=True)
+    while is_running(name):
+        os.kill(int(file.read_text().split()[0]), signal.SIGKILL)
+        time.sleep(0.2)
+    file.unlink(missing_ok=True)
 
 
 def birth(pid: int) -> str:
@@ -233,5 +251,6 @@ def birth(pid: int) -> str:
 
 
 STEPS: dict[str, Callable[[Part], None]] = {
-    step.__name__: step for step in (tune, wipe, vet, bare, start, ready, bench, stop, leave)
+    step.__name__: step
+    for step in (tune, wipe, vet, bare, start, revive, ready, bench, stop, leave)
 }

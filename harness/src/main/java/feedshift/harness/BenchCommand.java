@@ -156,6 +156,7 @@ public final class BenchCommand implements Callable<Integer> {
                   progress,
                   (cluster, gb) -> {
                     cluster.up(upOptions(gb));
+                    FaultPlayer.prepare(cluster, planOptions.faults());
                     return run(cluster.clusterFile(), cluster, plan, progress);
                   }));
     } catch (RunFailed e) {

@@ -1,6 +1,7 @@
 package feedshift.harness;
 
 import feedshift.harness.Measurements.Metric;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -12,6 +13,9 @@ import tools.jackson.databind.node.ObjectNode;
 record FaultCosts(Measurements measurements, long startMs) {
   /** A spell goes on across so many untroubled seconds. */
   private static final int GAP_S = 2;
+
+  /** Times are nanoseconds since the round began. */
+  record Outage(long began, long ended) {}
 
   /** Each data center's spells of failed calls, or of answers with {@code Feedshift-Behind}. */
   ArrayNode spells(int seconds) {
@@ -30,6 +34,31 @@ record FaultCosts(Measurements measurements, long startMs) {
     return spells;
   }
 
+  /**
+   * The times when a data center was down. One begins with two seconds in which it served no read,
+   * and lasts for as long as reads fail.
+   */
+  List<Outage> outages(int seconds) {
+    List<Outage> outages = new ArrayList<>();
+    for (int dc = 0; dc < 2; dc++) {
+      for (int from = 0; from < seconds; from++) {
+        if (servedNothing(dc, from) && servedNothing(dc, from + 1)) {
+          int to = from + 2;
+          while (failedReads(dc, to, to + GAP_S + 1) > 0) {
+            to++;
+          }
+          // It began at some time in the second before.
+          outages.add(
+              new Outage(
+                  (from - 1) * 1_000_000_000L,
+                  Math.max(last(Metric.FAILED_READ_DUE, dc, from, to), (to - 1) * 1_000_000_000L)));
+          from = to;
+        }
+      }
+    }
+    return outages;
+  }
+
   ArrayNode of(List<FaultPlayer.Played> faults) {
     ArrayNode all = Json.MAPPER.createArrayNode();
     for (FaultPlayer.Played played : faults) {
@@ -40,11 +69,23 @@ record FaultCosts(Measurements measurements, long startMs) {
       fault.put("from_s", from).put("to_s", to);
       fault.put("lasted_s", seconds(played.ended() - played.began()));
       if (played.fault().harm() == PlannedFault.Harm.PARTITION) {
-        long caughtUp = Math.max(lastBehind(0, from, to), lastBehind(1, from, to));
+        long caughtUp = last(Metric.BEHIND, Measurements.BOTH, from, to);
         fault.put("catch_up_s", seconds(Math.max(0, caughtUp - played.ended())));
       } else {
         fault.put("node", played.node());
         fault.put("catch_up_s", seconds(played.mended() - played.ended()));
+      }
+      if (played.fault().harm() == PlannedFault.Harm.POWER_CUT) {
+        long back = last(Metric.FAILED_READ_DUE, FaultPlayer.DC, from, to);
+        fault.put("reads_back_s", seconds(Math.max(0, back - played.ended())));
+        long writes = last(Metric.FAILED_WRITE_SENT, FaultPlayer.DC, from, to);
+        fault.put("writes_back_s", seconds(Math.max(0, writes - played.ended())));
+      } else if (played.fault().harm() == PlannedFault.Harm.ZONE) {
+        long lastFailed =
+            Math.max(
+                last(Metric.FAILED_READ_DUE, Measurements.BOTH, from, to),
+                last(Metric.FAILED_WRITE_SENT, Measurements.BOTH, from, to));
+        fault.put("last_failed_call_s", seconds(Math.max(0, lastFailed - played.began())));
       }
       for (int dc = 0; dc < 2; dc++) {
         addCosts(fault.putObject(Share.DC_NAMES.get(dc)), dc, from, to);
@@ -55,11 +96,18 @@ record FaultCosts(Measurements measurements, long startMs) {
 
   /** One element of {@link #of} in words. */
   static String describeFault(JsonNode fault) {
+    String own =
+        fault.has("reads_back_s")
+            ? " Reads failed until %s s after the start.".formatted(fault.path("reads_back_s"))
+            : fault.has("last_failed_call_s")
+                ? " Calls failed until %s s after the loss.".formatted(fault.path("last_failed_call_s"))
+                : "";
     return String.format(
         Locale.ROOT,
-        "%-14s caught up in %4.1f s. East: %s. West: %s",
+        "%-14s caught up in %4.1f s.%s East: %s. West: %s",
         fault.path("fault").asString(),
         fault.path("catch_up_s").asDouble(),
+        own,
         describeCosts(fault.path("east")),
         describeCosts(fault.path("west")));
   }
@@ -89,11 +137,21 @@ record FaultCosts(Measurements measurements, long startMs) {
   private ObjectNode spell(int dc, int from, int to) {
     ObjectNode spell = Json.MAPPER.createObjectNode().put("dc", Share.DC_NAMES.get(dc));
     addCosts(spell.put("from_s", from).put("to_s", to), dc, from, to);
-    long lastBehind = lastBehind(dc, from, to);
-    if (lastBehind >= 0) {
-      spell.put("behind_until_unix_ms", startMs + lastBehind / 1_000_000);
-    }
+    spell.put("from_unix_ms", startMs + 1000L * from);
+    putTime(spell, "behind_until_unix_ms", last(Metric.BEHIND, dc, from, to));
+    putTime(spell, "reads_failed_until_unix_ms", last(Metric.FAILED_READ_DUE, dc, from, to));
+    // A write that gets no answer was sent some seconds before it counts as failed.
+    putTime(
+        spell,
+        "writes_failed_until_unix_ms",
+        last(Metric.FAILED_WRITE_SENT, dc, from - GAP_S - 1, to));
     return spell;
+  }
+
+  private void putTime(ObjectNode spell, String key, long nanos) {
+    if (nanos >= 0) {
+      spell.put(key, startMs + nanos / 1_000_000);
+    }
   }
 
   private void addCosts(ObjectNode costs, int dc, int from, int to) {
@@ -118,15 +176,22 @@ record FaultCosts(Measurements measurements, long startMs) {
         + measurements.spread(Metric.COUNTER_READ, dc, from, to).failed();
   }
 
-  /** When the last answer of these seconds came that was behind, or -1. */
-  private long lastBehind(int dc, int from, int to) {
+  /** When the last sample of these seconds came, or -1. Each says when in its second it did. */
+  private long last(Metric metric, int dc, int from, int to) {
     for (int second = to - 1; second >= from; second--) {
-      Measurements.Spread behind = measurements.spread(Metric.BEHIND, dc, second, second + 1);
-      if (behind.count() > 0) {
-        return second * 1_000_000_000L + (long) (behind.ms(100) * 1e6);
+      Measurements.Spread samples = measurements.spread(metric, dc, second, second + 1);
+      if (samples.count() > 0) {
+        return second * 1_000_000_000L + (long) (samples.ms(100) * 1e6);
       }
     }
     return -1;
+  }
+
+  private boolean servedNothing(int dc, int second) {
+    long reads =
+        measurements.spread(Metric.PAGE, dc, second, second + 1).count()
+            + measurements.spread(Metric.COUNTER_READ, dc, second, second + 1).count();
+    return reads > 0 && failedReads(dc, second, second + 1) == reads;
   }
 
   private static double seconds(long nanos) {

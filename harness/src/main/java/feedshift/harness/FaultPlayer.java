@@ -6,10 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
-/** Plays faults on the east of a local cluster, one at a time and each in the middle of a move. */
+/** Plays faults on the east of a local cluster, one at a time. */
 final class FaultPlayer {
   static final int DC = 0;
+
+  private static final int ZONES = 3;
 
   /** About what a busy host's scheduler gives one guest before the next. */
   private static final Duration STOLEN_SLICE = Duration.ofMillis(10);
@@ -23,7 +27,7 @@ final class FaultPlayer {
   /**
    * A fault as it happened. Times are nanoseconds since the round began.
    *
-   * @param node the victim, which is empty for a partition
+   * @param node the victims' names, with commas between them
    * @param progress how far the move had come, from 0 to 1
    * @param mended when the node was ready again, or the data centers had caught up
    * @param settled when the next fault was free to begin
@@ -52,32 +56,67 @@ final class FaultPlayer {
     processes = new Processes(cluster);
   }
 
+  /** Gives a new local cluster a gateway in each zone, if the faults need that. */
+  static void prepare(LocalCluster cluster, List<PlannedFault> faults) {
+    if (faults.stream().anyMatch(fault -> fault.harm() == PlannedFault.Harm.ZONE)) {
+      cluster.run("add", List.of("--role", "gateway", "--dc", Share.DC_NAMES.get(DC)));
+    }
+  }
+
   List<Played> played() {
     return played;
   }
 
+  boolean playsInMoves() {
+    return faults.stream().anyMatch(fault -> !fault.harm().followsTheMove());
+  }
+
+  boolean playsAfterTheMove() {
+    return faults.stream().anyMatch(fault -> fault.harm().followsTheMove());
+  }
+
   /** Every move that meets a fault runs to its end, so its copies are verified. */
-  void play(Mover mover, boolean throttle, NodeWatch watch, LongSupplier clock) {
+  void playInMoves(Mover mover, boolean throttle, NodeWatch watch, LongSupplier clock) {
     for (PlannedFault fault : faults) {
-      double progress = mover.reachMiddle(DC, throttle);
-      List<ClusterFile.Node> victims = victims(fault.role());
-      String node = victims.isEmpty() ? "" : victims.getFirst().name();
-      watch.expectToStop(node);
-      rig.progress()
-          .say(
-              "  %s at %.0f%% of a move"
-                  .formatted((fault.name() + " " + node).strip(), 100 * progress));
-      long began = clock.getAsLong();
-      Runnable mend = strike(fault, victims, mover);
-      long ended = clock.getAsLong();
-      mend.run();
-      awaitWhole(clock);
-      long mended = clock.getAsLong();
-      Threads.sleep(AFTERMATH);
-      watch.expectToRun(node);
-      played.add(new Played(fault, node, progress, began, ended, mended, clock.getAsLong()));
+      if (!fault.harm().followsTheMove()) {
+        play(fault, mover.reachMiddle(DC, throttle), mover, watch, clock);
+      }
     }
     mover.move(throttle);
+  }
+
+  void playAfterTheMove(Mover mover, NodeWatch watch, LongSupplier clock) {
+    for (PlannedFault fault : faults) {
+      if (fault.harm().followsTheMove()) {
+        play(fault, 1, mover, watch, clock);
+      }
+    }
+  }
+
+  private void play(
+      PlannedFault fault, double progress, Mover mover, NodeWatch watch, LongSupplier clock) {
+    List<ClusterFile.Node> running =
+        rig.cluster().nodes().stream()
+            .filter(node -> !processes.handles(List.of(node)).isEmpty())
+            .toList();
+    List<ClusterFile.Node> victims =
+        victims(fault, rig.cluster().nodesIn(DC).stream().filter(running::contains).toList());
+    List<String> names = victims.stream().map(ClusterFile.Node::name).toList();
+    String node = String.join(",", names);
+    names.forEach(watch::expectToStop);
+    rig.progress()
+        .say(
+            "  %s at %.0f%% of a move"
+                .formatted((fault.name() + " " + node).strip(), 100 * progress));
+    long began = clock.getAsLong();
+    Runnable mend = strike(fault, victims, mover);
+    long ended = clock.getAsLong();
+    mend.run();
+    awaitWhole(running, clock);
+    long mended = clock.getAsLong();
+    Threads.sleep(AFTERMATH);
+    names.forEach(watch::expectToRun);
+    played.add(new Played(fault, node, progress, began, ended, mended, clock.getAsLong()));
   }
 
   /** Returns when the fault is over, with whatever must still be done to mend its harm. */
@@ -103,13 +142,41 @@ final class FaultPlayer {
         }
         return () -> processes.start(victims);
       }
+      case ZONE, POWER_CUT -> {
+        // A machine without power is silent, whereas a killed process closes its connections.
+        processes.signal("STOP", victims);
+        Threads.sleep(fault.length());
+        processes.kill(victims);
+        victims.forEach(cluster::evict);
+        return () -> processes.boot(victims);
+      }
     }
     return () -> {};
   }
 
-  /** The node with this role whose loss hurts most, or none if no node has the role. */
-  private List<ClusterFile.Node> victims(String role) {
+  private List<ClusterFile.Node> victims(PlannedFault fault, List<ClusterFile.Node> side) {
+    return switch (fault.harm()) {
+      case POWER_CUT -> side;
+      case ZONE -> {
+        // The nodes of each role take the three zones in turn, and control's leader is lost.
+        int zone = zoneOf(weightiest("control", side).getFirst());
+        yield side.stream().filter(node -> zoneOf(node) == zone).toList();
+      }
+      default -> weightiest(fault.role(), side);
+    };
+  }
+
+  private int zoneOf(ClusterFile.Node node) {
     return rig.cluster().nodesIn(DC).stream()
+            .filter(other -> other.roles().equals(node.roles()))
+            .toList()
+            .indexOf(node)
+        % ZONES;
+  }
+
+  /** The node with this role whose loss hurts most, or none if no node has the role. */
+  private List<ClusterFile.Node> weightiest(String role, List<ClusterFile.Node> side) {
+    return side.stream()
         .filter(node -> node.roles().contains(role))
         .max(Comparator.comparingDouble(node -> weight(role, admin.metrics(node))))
         .stream()
@@ -123,14 +190,16 @@ final class FaultPlayer {
     return role.equals("control") ? control : 2 * Math.min(1, partitions) - control;
   }
 
-  /** Waits until every node is ready, and no answer of this second or the last was behind. */
-  private void awaitWhole(LongSupplier clock) {
+  /** Waits until the nodes are ready, and no answer of this second or the last was behind. */
+  private void awaitWhole(List<ClusterFile.Node> nodes, LongSupplier clock) {
     long deadline = clock.getAsLong() + PATIENCE.toNanos();
     while (true) {
+      Map<String, JsonNode> states = admin.nodes();
       List<String> unready =
-          admin.nodes().entrySet().stream()
-              .filter(node -> !node.getValue().path("ready").asBoolean(false))
-              .map(Map.Entry::getKey)
+          nodes.stream()
+              .map(ClusterFile.Node::name)
+              .filter(name ->
+                  !states.getOrDefault(name, MissingNode.getInstance()).path("ready").asBoolean(false))
               .toList();
       int second = Measurements.second(clock.getAsLong());
       long behind =

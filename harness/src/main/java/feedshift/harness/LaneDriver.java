@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a lane's requests when they are due: those of its own stints, but for the ones that it has
@@ -42,7 +41,7 @@ final class LaneDriver {
       SplittableRandom random,
       EpochWatch epochs,
       OwnWrites ownWrites,
-      @Nullable Consumer<Probes.Outcome> judgeLater,
+      Consumer<Probes.Outcome> judgeLater,
       Consumer<RuntimeException> onFailure) {
     this.lane = lane;
     this.onFailure = onFailure;

@@ -283,6 +283,7 @@ final class LiveReads {
             lane.record(Measurements.Metric.BEHIND, finished, finished % 1_000_000_000);
           }
           if (!answer.isOk()) {
+            lane.record(Measurements.Metric.FAILED_READ_DUE, due, due % 1_000_000_000);
             findings.mishap(Findings.Count.FAILED_READS, lane.dc(), request, answer);
           }
           if (!answer.isUnknown()) {

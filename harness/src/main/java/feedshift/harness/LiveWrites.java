@@ -177,10 +177,11 @@ final class LiveWrites {
   }
 
   private void attempt(Write write, int attempt) {
-    write.client().send(write.request(), answer -> onAnswer(write, attempt, answer));
+    long sent = lane.now();
+    write.client().send(write.request(), answer -> onAnswer(write, attempt, sent, answer));
   }
 
-  private void onAnswer(Write write, int attempt, Answer answer) {
+  private void onAnswer(Write write, int attempt, long sent, Answer answer) {
     Findings findings = lane.rig().findings();
     // The link to the other data center may be cut, and these events are sent at home until saved.
     boolean isLostResend = write.client() == away && answer.isUnknown() && !answer.isRefusal();
@@ -191,9 +192,10 @@ final class LiveWrites {
           write.request(),
           answer);
       int asked = write.client() == away ? 1 - lane.dc() : lane.dc();
-      lane.rig()
-          .measurements()
-          .record(Measurements.Metric.FAILED_WRITE, asked, Measurements.second(lane.now()), 0);
+      Measurements measured = lane.rig().measurements();
+      measured.record(Measurements.Metric.FAILED_WRITE, asked, Measurements.second(lane.now()), 0);
+      measured.record(
+          Measurements.Metric.FAILED_WRITE_SENT, asked, Measurements.second(sent), sent % 1_000_000_000);
       if (attempt == 0 && retrying == MAX_RETRYING) {
         awaitingRetry.add(write);
         return;

@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,34 @@ public final class LocalCluster implements AutoCloseable {
     await(process, command, verb);
   }
 
+  /** Runs {@code feedshift node}, which {@code local down} stops like the others. */
+  synchronized ProcessHandle boot(ClusterFile.Node node) {
+    if (closed) {
+      throw new RunFailed("interrupted");
+    }
+    try {
+      String file = clusterFile().toRealPath().toString();
+      return start(
+              List.of(launcher, "node", "--config", file, "--name", node.name()),
+              dir.resolve("logs/" + node.name() + ".log"))
+          .toHandle();
+    } catch (IOException e) {
+      throw new RunFailed("cannot find " + clusterFile(), e);
+    }
+  }
+
+  /** Saves a stopped node's files, and drops them from the page cache. */
+  void evict(ClusterFile.Node node) {
+    String drop = "for f; do dd of=\"$f\" oflag=nocache conv=notrunc,fdatasync count=0; done";
+    String folder = Objects.requireNonNull(node.dataDir());
+    await(
+        start(
+            List.of("find", folder, "-type", "f", "-exec", "sh", "-ec", drop, "sh", "{}", "+"),
+            output("find", "dd")),
+        "find",
+        "dd");
+  }
+
   void copyLogsTo(Path folder) {
     try (Stream<Path> logs = Files.list(dir.resolve("logs"))) {
       Files.createDirectories(folder);
@@ -143,13 +172,17 @@ public final class LocalCluster implements AutoCloseable {
   private Process launch(String name, String verb, List<String> options) {
     List<String> command = new ArrayList<>(List.of(launcher, name, verb, "--dir", dir.toString()));
     command.addAll(options);
+    return start(command, output(name, verb));
+  }
+
+  private static Process start(List<String> command, Path output) {
     try {
       return new ProcessBuilder(command)
           .redirectErrorStream(true)
-          .redirectOutput(ProcessBuilder.Redirect.appendTo(output(name, verb).toFile()))
+          .redirectOutput(ProcessBuilder.Redirect.appendTo(output.toFile()))
           .start();
     } catch (IOException e) {
-      throw new RunFailed("cannot run " + launcher, e);
+      throw new RunFailed("cannot run " + command.getFirst(), e);
     }
   }
 

@@ -36,6 +36,10 @@ final class Measurements {
     ACK,
     /** One sample for each try of a write that was refused or not answered. */
     FAILED_WRITE,
+    /** The reads that failed, by when in its second each was due. */
+    FAILED_READ_DUE,
+    /** The tries of writes that failed, by when in its second each was sent. */
+    FAILED_WRITE_SENT,
     /** The reads whose answer had {@code Feedshift-Behind}, by when in its second each came. */
     BEHIND,
     /** One sample for each event, in the second of its acknowledgement. */

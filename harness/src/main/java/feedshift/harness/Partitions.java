@@ -4,13 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * When the link between the data centers was cut, as whoever cut it wrote down. Probes of the other
- * data center are judged against this once the traffic has stopped.
+ * When the data centers were apart: the link was cut, as whoever cut it wrote down, or one of them
+ * was down. Probes of the other data center are judged against this once the traffic has stopped.
  */
 final class Partitions {
   private static final Pattern LINE = Pattern.compile("(cut|healed)\\s+(\\d{9,10}(?:\\.\\d+)?)");
@@ -21,6 +23,7 @@ final class Partitions {
   private record Span(long cut, long healed) {}
 
   private final List<Span> spans = new ArrayList<>();
+  private final List<Span> outages = new ArrayList<>();
 
   /** Takes lines of "cut" or "healed", each with a Unix time in seconds. */
   Partitions(List<String> lines, long roundStartMs) {
@@ -52,23 +55,34 @@ final class Partitions {
     spans.add(new Span(cut, healed));
   }
 
+  /** Adds a time when a data center was down, which looks to the other like a cut link. */
+  void add(FaultCosts.Outage outage) {
+    outages.add(new Span(outage.began(), outage.ended()));
+  }
+
   /**
-   * Judges the probes. One that a partition delayed has until 10 s after the heal, and is left out
+   * Judges the probes. One that a partition or an outage delayed has until 10 s after its end, and is left out
    * of the usual freshness figures.
    *
    * @return the most seconds from a heal until a delayed post showed
    */
   double judge(List<Probes.Outcome> probes, Rig rig) {
     long catchUp = 0;
+    List<Span> all =
+        Stream.concat(spans.stream(), outages.stream())
+            .sorted(Comparator.comparingLong(Span::cut))
+            .toList();
     for (Probes.Outcome probe : probes) {
       long deadline = probe.savedAt() + Probes.PROMISE_NANOS;
       long healed = Long.MIN_VALUE;
-      for (Span span : spans) {
+      boolean isOutage = false;
+      for (Span span : all) {
         boolean delayed =
             span.cut() <= Math.min(deadline, probe.endedAt())
                 && probe.savedAt() < span.healed() + CATCH_UP_NANOS;
         if (delayed) {
           healed = span.healed();
+          isOutage = outages.contains(span);
           deadline = Math.max(deadline, healed + CATCH_UP_NANOS);
         }
       }
@@ -76,7 +90,7 @@ final class Partitions {
         probe.measure(rig);
       } else if (!probe.found()) {
         catchUp = Measurements.FAILED_NANOS;
-      } else if (probe.savedAt() < healed || probe.isStaleAt(probe.savedAt() + 1_000_000_000)) {
+      } else if (!isOutage && (probe.savedAt() < healed || probe.isStaleAt(probe.savedAt() + 1_000_000_000))) {
         catchUp = Math.max(catchUp, probe.endedAt() - healed);
       }
       probe.judge(rig, deadline);

@@ -4,22 +4,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * One item of {@code --faults}.
  *
- * @param role the victim's role, which is empty for a partition
+ * @param role the victim's role, which is empty unless the fault strikes one node
  */
 record PlannedFault(Harm harm, String role, Duration length) {
   private static final List<String> ROLES = List.of("gateway", "log", "control", "row", "list");
   private static final Pattern ITEM =
       Pattern.compile(
-          "(?:partition|(kill|freeze|starve)-(%s))(?::([1-9]\\d{0,2}))?"
+          "(partition|zone|power-cut|(kill|freeze|starve)-(%s))(?::([1-9]\\d{0,2}))?"
               .formatted(String.join("|", ROLES)));
   private static final int NODE_FAULT_S = 10;
   private static final int PARTITION_S = 60;
+
+  /** Long enough for every call that went to the zone to time out. */
+  private static final int ZONE_S = 20;
 
   /** A probe follows a post for ten minutes, which must cover a partition and its catch-up. */
   private static final int LONGEST_S = 300;
@@ -28,10 +32,17 @@ record PlannedFault(Harm harm, String role, Duration length) {
     STARVE,
     FREEZE,
     KILL,
-    PARTITION;
+    PARTITION,
+    ZONE,
+    POWER_CUT;
 
     String word() {
-      return name().toLowerCase(Locale.ROOT);
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** Whether it is played once the row store serves alone, and not in a move. */
+    boolean followsTheMove() {
+      return this == ZONE || this == POWER_CUT;
     }
   }
 
@@ -45,7 +56,7 @@ record PlannedFault(Harm harm, String role, Duration length) {
   }
 
   String name() {
-    return harm == Harm.PARTITION ? harm.word() : harm.word() + "-" + role;
+    return role.isEmpty() ? harm.word() : harm.word() + "-" + role;
   }
 
   private static List<PlannedFault> all() {
@@ -61,18 +72,17 @@ record PlannedFault(Harm harm, String role, Duration length) {
     Matcher parts = ITEM.matcher(item);
     if (!parts.matches()) {
       throw new RunFailed(
-          "--faults does not know \"%s\". It takes all, partition, and kill-, freeze- or starve- before one of %s. :SECONDS may follow a fault"
+          "--faults does not know \"%s\". It takes all, partition, zone, power-cut, and kill-, freeze- or starve- before one of %s. :SECONDS may follow a fault"
               .formatted(item, String.join(", ", ROLES)));
     }
-    boolean isPartition = parts.group(1) == null;
-    int usualS = isPartition ? PARTITION_S : NODE_FAULT_S;
-    int seconds = parts.group(3) == null ? usualS : Integer.parseInt(parts.group(3));
+    String word = Objects.requireNonNullElse(parts.group(2), parts.group(1));
+    Harm harm = Harm.valueOf(word.toUpperCase(Locale.ROOT).replace('-', '_'));
+    int usualS = harm == Harm.PARTITION ? PARTITION_S : harm == Harm.ZONE ? ZONE_S : NODE_FAULT_S;
+    int seconds = parts.group(4) == null ? usualS : Integer.parseInt(parts.group(4));
     if (seconds > LONGEST_S) {
       throw new RunFailed("a fault may last " + LONGEST_S + " seconds at most");
     }
     return new PlannedFault(
-        isPartition ? Harm.PARTITION : Harm.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
-        isPartition ? "" : parts.group(2),
-        Duration.ofSeconds(seconds));
+        harm, Objects.requireNonNullElse(parts.group(3), ""), Duration.ofSeconds(seconds));
   }
 }

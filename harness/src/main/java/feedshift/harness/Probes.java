@@ -75,14 +75,14 @@ final class Probes {
   }
 
   private final Lane lane;
-  private final @Nullable Consumer<Outcome> judgeLater;
+  private final Consumer<Outcome> judgeLater;
   private final long gapNanos;
   private final Client[] clients;
   private final AtomicInteger[] open = {new AtomicInteger(), new AtomicInteger()};
   private long nextAt;
 
-  /** If the link may be cut, {@code judgeLater} takes the other data center's outcomes. */
-  Probes(Lane lane, @Nullable Consumer<Outcome> judgeLater) {
+  /** {@code judgeLater} takes the other data center's outcomes, since the two may be apart. */
+  Probes(Lane lane, Consumer<Outcome> judgeLater) {
     this.lane = lane;
     this.judgeLater = judgeLater;
     clients =
@@ -140,7 +140,7 @@ final class Probes {
             missedAt = missed ? askedAt : missedAt;
             unmarkedAt = missed && !answer.isBehind() ? askedAt : unmarkedAt;
             boolean unseen = missed || answer.isUnknown();
-            if (unseen && age() < (later == null ? GIVE_UP_NANOS : LONGEST_PARTITION_NANOS)) {
+            if (unseen && unmarkedAt - savedAt < GIVE_UP_NANOS && age() < LONGEST_PARTITION_NANOS) {
               askSoon();
               return;
             }

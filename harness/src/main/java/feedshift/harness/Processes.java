@@ -53,6 +53,11 @@ public final class Processes {
     }
   }
 
+  /** Starts each node as a machine's service manager would, and waits for none. */
+  void boot(List<ClusterFile.Node> nodes) {
+    nodes.forEach(node -> handles.put(node.name(), cluster.boot(node)));
+  }
+
   /** The processes of those nodes that are running. */
   public List<ProcessHandle> handles(List<ClusterFile.Node> nodes) {
     return nodes.stream()

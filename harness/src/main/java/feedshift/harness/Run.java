@@ -108,11 +108,13 @@ final class Run {
       failure = String.valueOf(e.getMessage());
     }
     Script.Outcome outcome = script == null ? null : script.outcome();
-    if (outcome != null && traffic != null && plan.partitions()) {
+    if (outcome != null && traffic != null) {
       unjudged.addAll(traffic.unjudged());
       try {
-        double catchUpS = partitions().judge(unjudged, rig);
-        outcome.more().put("catch_up_s", Report.round(catchUpS));
+        double catchUpS = partitions(outcome).judge(unjudged, rig);
+        if (plan.partitions()) {
+          outcome.more().put("catch_up_s", Report.round(catchUpS));
+        }
       } catch (RunFailed e) {
         failure = String.valueOf(e.getMessage());
       }
@@ -144,7 +146,7 @@ final class Run {
     return faults == null ? List.of() : faults.played();
   }
 
-  private Partitions partitions() {
+  private Partitions partitions(Script.Outcome outcome) {
     Partitions partitions =
         partitionsFile == null
             ? new Partitions(List.of(), startMs)
@@ -152,12 +154,17 @@ final class Run {
     playedFaults().stream()
         .filter(played -> played.fault().harm() == PlannedFault.Harm.PARTITION)
         .forEach(played -> partitions.add(played.began(), played.ended()));
+    new FaultCosts(rig.measurements(), startMs).outages(seconds(outcome)).forEach(partitions::add);
     return partitions;
+  }
+
+  private static int seconds(Script.Outcome outcome) {
+    return outcome.phases().stream().mapToInt(Phase::to).max().orElse(0);
   }
 
   private void addFaultCosts(Script.Outcome outcome) {
     FaultCosts costs = new FaultCosts(rig.measurements(), startMs);
-    ArrayNode spells = costs.spells(outcome.phases().stream().mapToInt(Phase::to).max().orElse(0));
+    ArrayNode spells = costs.spells(seconds(outcome));
     outcome.more().set("spells", spells);
     spells.forEach(spell -> rig.progress().say(FaultCosts.describeSpell(spell)));
     if (faults != null) {

@@ -110,11 +110,11 @@ final class Script {
       phase("rollback", "Rolling back to the list store", this::rollBack);
       phase("second_move", "Moving again", this::moveAgain);
     }
-    if (faults != null) {
+    if (faults != null && faults.playsInMoves()) {
       phase(
           "faults",
           "Playing faults in the middle of further moves",
-          () -> faults.play(mover, plan.throttle(), nodes, traffic::now));
+          () -> faults.playInMoves(mover, plan.throttle(), nodes, traffic::now));
     }
     if (!plan.keepList()) {
       phase(
@@ -123,6 +123,12 @@ final class Script {
           this::finish);
     }
     phase(Phase.AFTER, "Measuring on the row store", () -> waitUntil(second + plan.afterS()));
+    if (faults != null && faults.playsAfterTheMove()) {
+      phase(
+          "outages",
+          "Playing faults on the row store",
+          () -> faults.playAfterTheMove(mover, nodes, traffic::now));
+    }
     if (plan.shape() == Shape.GROWTH) {
       growth = new Growth(rig, plan, this, heavySenders, rowNodes);
       growth.play();

@@ -50,7 +50,7 @@ final class Traffic implements AutoCloseable {
                 new SplittableRandom(seed),
                 epochs,
                 ownWrites,
-                plan.partitions() ? unjudged::add : null,
+                unjudged::add,
                 cause -> failure = cause));
       }
     }

@@ -55,6 +55,36 @@ class FaultCostsTest {
   }
 
   @Test
+  void onlyASideThatServesNothingIsDown() {
+    for (int second = 0; second < 30; second++) {
+      boolean isDown = second >= 10 && second < 20;
+      measurements.record(Metric.PAGE, 0, second, isDown ? Measurements.FAILED_NANOS : 1);
+      measurements.record(Metric.PAGE, 1, second, Measurements.FAILED_NANOS, 9);
+      measurements.record(Metric.COUNTER_READ, 1, second, 1);
+    }
+    measurements.record(Metric.PAGE, 0, 21, Measurements.FAILED_NANOS);
+
+    assertThat(costs.outages(30)).containsExactly(new FaultCosts.Outage(9 * SECOND, 21 * SECOND));
+  }
+
+  @Test
+  void aPowerCutCountsFromTheStartAndAZoneFromItsLoss() {
+    measurements.record(Metric.FAILED_READ_DUE, 0, 27, SECOND / 2);
+    measurements.record(Metric.FAILED_READ_DUE, 0, 51, 0);
+    measurements.record(Metric.FAILED_WRITE_SENT, 1, 52, SECOND / 2);
+    List<PlannedFault> faults = PlannedFault.parse("power-cut,zone:5");
+
+    JsonNode played =
+        costs.of(
+            List.of(
+                new FaultPlayer.Played(faults.get(0), "", 1, 10 * SECOND, 20 * SECOND, 0, 40 * SECOND),
+                new FaultPlayer.Played(faults.get(1), "", 1, 50 * SECOND, 55 * SECOND, 0, 70 * SECOND)));
+    assertThat(played.findValuesAsString("fault")).containsExactly("power-cut", "zone");
+    assertThat(played.at("/0/reads_back_s").asDouble()).isCloseTo(7.5, within(0.01));
+    assertThat(played.at("/1/last_failed_call_s").asDouble()).isCloseTo(2.5, within(0.01));
+  }
+
+  @Test
   void anyListOfFaultsIsReadAsItWasMeant() {
     List<PlannedFault> all = PlannedFault.parse("all");
     assertThat(all).hasSize(16).doesNotHaveDuplicates();

@@ -14,12 +14,14 @@ class ProbesTest {
   private static final long START_MS = 1_800_000_000_000L;
   private static final List<String> NO_CUT = List.of();
   private static final List<String> LONG_CUT = List.of("cut 1800000000", "healed 1800000030");
+  private static final FaultCosts.Outage OUTAGE = new FaultCosts.Outage(0, 30_000_000_000L);
 
   @Test
   void aLateAnswerThatSaysSoIsWrongOnlyPastItsDeadline() throws IOException {
     Probes.Outcome outcome = probeLatePost(Map.of("Feedshift-Behind", "4"));
     assertThat(wrong(outcome, NO_CUT)).isEqualTo(Map.of("behind", 1L));
     assertThat(wrong(outcome, LONG_CUT)).isEmpty();
+    assertThat(wrong(outcome, NO_CUT, OUTAGE)).isEmpty();
   }
 
   @Test
@@ -27,6 +29,7 @@ class ProbesTest {
     Probes.Outcome outcome = probeLatePost(Map.of());
     assertThat(wrong(outcome, NO_CUT)).isEqualTo(Map.of("stale", 1L));
     assertThat(wrong(outcome, LONG_CUT)).isEqualTo(Map.of("stale", 1L));
+    assertThat(wrong(outcome, NO_CUT, OUTAGE)).isEqualTo(Map.of("stale", 1L));
   }
 
   /** The other data center's outcome for a post that shows only after it was missed too late. */
@@ -65,9 +68,11 @@ class ProbesTest {
     }
   }
 
-  private static Map<String, Long> wrong(Probes.Outcome outcome, List<String> link) {
+  private static Map<String, Long> wrong(Probes.Outcome outcome, List<String> link, FaultCosts.Outage... outages) {
     try (Rig rig = MockCluster.quietRig(new ClusterFile("", "", List.of()))) {
-      new Partitions(link, START_MS).judge(List.of(outcome), rig);
+      Partitions apart = new Partitions(link, START_MS);
+      List.of(outages).forEach(apart::add);
+      apart.judge(List.of(outcome), rig);
       return rig.findings().summary().wrong();
     }
   }

@@ -199,7 +199,10 @@ final class FaultPlayer {
           nodes.stream()
               .map(ClusterFile.Node::name)
               .filter(name ->
-                  !states.getOrDefault(name, MissingNode.getInstance()).path("ready").asBoolean(false))
+                  !states
+                      .getOrDefault(name, MissingNode.getInstance())
+                      .path("ready")
+                      .asBoolean(false))
               .toList();
       int second = Measurements.second(clock.getAsLong());
       long behind =

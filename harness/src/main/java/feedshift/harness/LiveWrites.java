@@ -195,7 +195,10 @@ final class LiveWrites {
       Measurements measured = lane.rig().measurements();
       measured.record(Measurements.Metric.FAILED_WRITE, asked, Measurements.second(lane.now()), 0);
       measured.record(
-          Measurements.Metric.FAILED_WRITE_SENT, asked, Measurements.second(sent), sent % 1_000_000_000);
+          Measurements.Metric.FAILED_WRITE_SENT,
+          asked,
+          Measurements.second(sent),
+          sent % 1_000_000_000);
       if (attempt == 0 && retrying == MAX_RETRYING) {
         awaitingRetry.add(write);
         return;

@@ -61,8 +61,8 @@ final class Partitions {
   }
 
   /**
-   * Judges the probes. One that a partition or an outage delayed has until 10 s after its end, and is left out
-   * of the usual freshness figures.
+   * Judges the probes. One that a partition or an outage delayed has until 10 s after its end, and
+   * is left out of the usual freshness figures.
    *
    * @return the most seconds from a heal until a delayed post showed
    */
@@ -90,7 +90,8 @@ final class Partitions {
         probe.measure(rig);
       } else if (!probe.found()) {
         catchUp = Measurements.FAILED_NANOS;
-      } else if (!isOutage && (probe.savedAt() < healed || probe.isStaleAt(probe.savedAt() + 1_000_000_000))) {
+      } else if (!isOutage
+          && (probe.savedAt() < healed || probe.isStaleAt(probe.savedAt() + 1_000_000_000))) {
         catchUp = Math.max(catchUp, probe.endedAt() - healed);
       }
       probe.judge(rig, deadline);

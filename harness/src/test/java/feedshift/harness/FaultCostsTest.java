@@ -77,8 +77,10 @@ class FaultCostsTest {
     JsonNode played =
         costs.of(
             List.of(
-                new FaultPlayer.Played(faults.get(0), "", 1, 10 * SECOND, 20 * SECOND, 0, 40 * SECOND),
-                new FaultPlayer.Played(faults.get(1), "", 1, 50 * SECOND, 55 * SECOND, 0, 70 * SECOND)));
+                new FaultPlayer.Played(
+                    faults.get(0), "", 1, 10 * SECOND, 20 * SECOND, 0, 40 * SECOND),
+                new FaultPlayer.Played(
+                    faults.get(1), "", 1, 50 * SECOND, 55 * SECOND, 0, 70 * SECOND)));
     assertThat(played.findValuesAsString("fault")).containsExactly("power-cut", "zone");
     assertThat(played.at("/0/reads_back_s").asDouble()).isCloseTo(7.5, within(0.01));
     assertThat(played.at("/1/last_failed_call_s").asDouble()).isCloseTo(2.5, within(0.01));

@@ -68,7 +68,8 @@ class ProbesTest {
     }
   }
 
-  private static Map<String, Long> wrong(Probes.Outcome outcome, List<String> link, FaultCosts.Outage... outages) {
+  private static Map<String, Long> wrong(
+      Probes.Outcome outcome, List<String> link, FaultCosts.Outage... outages) {
     try (Rig rig = MockCluster.quietRig(new ClusterFile("", "", List.of()))) {
       Partitions apart = new Partitions(link, START_MS);
       List.of(outages).forEach(apart::add);

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
  * the disk's queue at a time. Each transfer books a part of the time that such transfers have
  * lately taken, so a disk that slows down gets fewer.
  *
- * <p>A disk whose write cache is full stalls all writes now and then, the log's too, until that
- * cache has drained a little. So all bulk writes pause after one of them has stalled.
+ * <p>A disk whose write cache is full stalls all writes again and again, the log's too, until that
+ * cache has drained a little. So all bulk writes pause when stalls take much of their time.
  *
  * <p>Nobody holds a lock, so a node that hangs holds up no other. See journal/idle-move.md. Safe on
  * any thread.
@@ -29,7 +29,9 @@ final class DiskClock {
     USUAL_READ_NANOS,
     USUAL_WRITE_NANOS,
     WRITES_PAUSED_UNTIL,
-    EARNED_PAUSE_NANOS;
+    EARNED_PAUSE_NANOS,
+    MEDIAN_WRITE_NANOS,
+    STALLED_NANOS;
 
     long offset() {
       return (long) Long.BYTES * ordinal();
@@ -47,8 +49,19 @@ final class DiskClock {
   /** One slow transfer counts as no more than so many usual times. */
   private static final int MOST_COUNTED = 4;
 
-  /** A write that takes more than so many usual times has stalled. */
-  private static final int STALL_FACTOR = 10;
+  /** A write that takes more than so many times the median has stalled. */
+  private static final int STALL_FACTOR = 6;
+
+  /** Each write moves the median toward its own time by this part. */
+  private static final int MEDIAN_STEP = 64;
+
+  /**
+   * A sound disk stalls a few times a second too, and to pause for each would halve its speed. So
+   * stalls add up, other writes take a part of their time off, and a pause needs a sum this large.
+   */
+  private static final long TOLERATED_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int FORGIVEN_PART = 8;
 
   /** A pause is so many times as long as its stall, so that few of the log's syncs meet one. */
   private static final int PAUSE_FACTOR = 50;
@@ -86,8 +99,19 @@ final class DiskClock {
     long usual = usualNanos(usualTime);
     set(usualTime, usual + (Math.min(took, MOST_COUNTED * usual) - usual) / SMOOTHING);
     if (kind == Kind.WRITE) {
-      pauseAfter(took > STALL_FACTOR * usual ? took : 0);
+      pauseAfter(isStallAmongMany(took) ? took : 0);
     }
+  }
+
+  private boolean isStallAmongMany(long took) {
+    long median = usualNanos(Field.MEDIAN_WRITE_NANOS);
+    set(Field.MEDIAN_WRITE_NANOS, median + Long.signum(took - median) * median / MEDIAN_STEP);
+    boolean isStall = took > STALL_FACTOR * median;
+    long stalled =
+        Math.clamp(get(Field.STALLED_NANOS), 0, 2 * TOLERATED_STALL_NANOS)
+            + (isStall ? took : -took / FORGIVEN_PART);
+    set(Field.STALLED_NANOS, stalled);
+    return isStall && stalled > TOLERATED_STALL_NANOS;
   }
 
   private long usualNanos(Field field) {

@@ -1,5 +1,6 @@
 package feedshift.log.ingest;
 
+import feedshift.core.api.LogApi.AppendKey;
 import feedshift.core.api.LogApi.Outcome;
 import feedshift.core.event.EventView;
 import feedshift.log.identity.IdentityIndex;
@@ -50,13 +51,18 @@ final class Deduplicator {
    * Judges an append, and returns its outcomes. Mirrored events below {@code visibleMirrored} are
    * visible. A restore may save another content of an identity.
    */
-  byte[] home(SizedEvents events, @Nullable Found old, boolean isRestore, long visibleMirrored) {
+  byte[] home(Inbox.Request request, @Nullable Found old, long visibleMirrored) {
+    SizedEvents events = request.events();
     byte[] outcomes = new byte[events.count()];
     ByteReader in = new ByteReader(events.bytes());
     BitSet mayBeStored = committed.screen(events);
-    for (int i = 0; i < outcomes.length; i++) {
-      lookUpNext(in, mayBeStored.get(i), old);
-      outcomes[i] = (byte) judgeHome(isRestore, visibleMirrored).ordinal();
+    int i = 0;
+    for (AppendKey key : request.keys()) {
+      for (int end = i + key.events(); i < end; i++) {
+        lookUpNext(in, mayBeStored.get(i), old);
+        outcomes[i] = (byte) judgeHome(request.isRestore(), visibleMirrored).ordinal();
+      }
+      entry.endAppend(key.value());
     }
     return outcomes;
   }

@@ -1,5 +1,6 @@
 package feedshift.log.partition;
 
+import feedshift.core.api.LogApi.AppendKey;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
 import feedshift.core.event.EventView;
@@ -7,7 +8,9 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.NewerFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** A view of one Raft entry: consecutive events of one stream. See docs/formats/log-entries.md. */
 public final class LogEntry {
@@ -20,7 +23,11 @@ public final class LogEntry {
   /** The verdict on a mirrored event whose content was already here. */
   public static final long REPEAT = -2;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** An entry that has no keys is still written in this version, which earlier releases read. */
+  private static final int VERSION_WITHOUT_KEYS = 2;
+
   private static final int VERDICT_BYTES = Integer.BYTES + Long.BYTES;
   private static final Dc[] STREAMS = Dc.values();
 
@@ -34,6 +41,8 @@ public final class LogEntry {
   private final Dc stream;
   private final LogPoint after;
   private final int count;
+  private final int keysAt;
+  private final int keyBytes;
   private final int verdictsAt;
   private final int eventsAt;
   private final int start;
@@ -57,6 +66,8 @@ public final class LogEntry {
             version > 1 ? in.getLong() : StreamChecksum.UNKNOWN,
             version > 1 ? in.getLong() : StreamChecksum.UNKNOWN);
     count = in.getSize();
+    keyBytes = version > VERSION_WITHOUT_KEYS ? in.getSize() : 0;
+    keysAt = in.skip(keyBytes);
     verdictsAt = in.skip(in.getSize());
     eventsAt = in.position();
     start = offset;
@@ -98,6 +109,18 @@ public final class LogEntry {
     return actors;
   }
 
+  /** The keys of the appends that its events came in. They name all of its events, in order. */
+  public List<AppendKey> keys() {
+    if (keyBytes == 0) {
+      return List.of(new AppendKey(AppendKey.NONE, count));
+    }
+    List<AppendKey> keys = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes, keysAt, keyBytes); in.hasRemaining(); ) {
+      keys.add(new AppendKey(in.getLong(), in.getIndex(count + 1)));
+    }
+    return keys;
+  }
+
   public void forEach(Visitor visitor) {
     forEach(Places.START, after.place(), visitor);
   }
@@ -136,9 +159,12 @@ public final class LogEntry {
     private final Dc stream;
     private final LogPoint before;
     private final ByteWriter verdicts = new ByteWriter();
+    private final ByteWriter keys = new ByteWriter();
     private final ByteWriter events;
     private final StreamChecksum checksum;
     private int count;
+    private int keyed;
+    private boolean hasKeys;
 
     public Builder(Dc stream, LogPoint before, int expectedBytes) {
       this.stream = stream;
@@ -165,19 +191,31 @@ public final class LogEntry {
       count++;
     }
 
+    /** Names the append of the events that were added since the last call. */
+    public void endAppend(long key) {
+      if (count > keyed) {
+        keys.putLong(key).putVarLong(count - keyed);
+        keyed = count;
+        hasKeys |= key != AppendKey.NONE;
+      }
+    }
+
     public byte[] finish() {
       Place after = Places.with(before.place(), stream, nextOffset());
       ByteWriter head =
           new ByteWriter()
-              .putByte(VERSION)
+              .putByte(hasKeys ? VERSION : VERSION_WITHOUT_KEYS)
               .putVarLong(stream.ordinal())
               .putVarLong(after.east())
               .putVarLong(after.west())
               .putVarLong(before.eventBytes() + events.size())
               .putLong(stream == Dc.EAST ? checksum.value() : before.eastChecksum())
               .putLong(stream == Dc.WEST ? checksum.value() : before.westChecksum())
-              .putVarLong(count)
-              .putSized(verdicts.array(), 0, verdicts.size());
+              .putVarLong(count);
+      if (hasKeys) {
+        head.putSized(keys.array(), 0, keys.size());
+      }
+      head.putSized(verdicts.array(), 0, verdicts.size());
       byte[] entry = Arrays.copyOf(head.array(), head.size() + events.size());
       System.arraycopy(events.array(), 0, entry, head.size(), events.size());
       return entry;

@@ -35,7 +35,7 @@ public final class RecentEntries {
       this.size = size;
     }
 
-    LogPoint before() {
+    public LogPoint before() {
       return before;
     }
 

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Arrays;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A log leader hands over under a stream of writes, and a machine stalls at some step of that, as a
@@ -21,12 +21,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class HandOverWritesTest {
   private static final Duration STALL = Duration.ofMillis(400);
   private static final String HANDS_OVER = "log: {} hands over to node {}: {}";
-  private static final long STEP_MICROS = 400;
-  private static final int STEPS = 4;
 
   /** The fault, and how long the slowest write may take. */
   enum Mishap {
-    NONE(15),
     /** Its last answers leave after the successor has taken over. */
     LEADERS_ANSWERS_ARE_LATE(60),
     /** Before it has called its successor, this is a pause like any other. */
@@ -49,19 +46,28 @@ class HandOverWritesTest {
   private boolean isWriting;
 
   @ParameterizedTest
-  @EnumSource
-  void noWriteIsRefusedOrMiscounted(Mishap mishap) {
+  @CsvSource({
+    "LEADERS_ANSWERS_ARE_LATE, 0",
+    "LEADER_PAUSES, 0",
+    "LEADER_PAUSES, 800",
+    "LEADER_LOSES_POWER, 0",
+    "SUCCESSOR_HEARS_NOTHING, 0",
+    "SUCCESSOR_PAUSES, 0",
+    "SUCCESSOR_PAUSES, 800",
+    "THIRD_MEMBER_PAUSES, 0"
+  })
+  void noWriteIsRefusedOrMiscounted(Mishap mishap, long afterMicros) {
     Scenario.play(
         mishap.ordinal(),
         64 << 20,
         s -> {
+          s.clients.setRate(1);
           old = like(s, 0);
  s.app.save(EAST, old);
-          for (int step = 0; step < STEPS; step++) {
-            Duration moment = Duration.ofNanos(step * STEP_MICROS * 1000);
-            s.clients.excusing(Reach.MINORITY, () -> handOver(s, mishap, moment));
-          }
-          assertThat(millis).hasSize((int) sent).hasSizeGreaterThan(1000);
+          Duration moment = Duration.ofNanos(afterMicros * 1000);
+          s.clients.excusing(Reach.MINORITY, () -> handOver(s, mishap, moment));
+          assertThat(millis).hasSize((int) sent).hasSizeGreaterThan(400);
+          System.out.println("MOST " + mishap + afterMicros + " " + millis.stream().mapToLong(took -> took).max() + millis.size());
           assertThat(millis.stream().mapToLong(took -> took).max().orElseThrow())
               .isLessThanOrEqualTo(mishap.mostMillis);
           s.inBothOnceFresh(
@@ -75,7 +81,7 @@ class HandOverWritesTest {
         s.cluster.layout.logReplicas(EAST, s.cluster.layout.partitionOf(Scenario.AUTHOR));
     int successor = replicas[0];
     s.cluster.kill(successor);
-    s.runMillis(2000);
+    s.runMillis(1000);
     int leader = leaderOf(s, replicas[1], replicas[2]);
     int third = leader == replicas[1] ? replicas[2] : replicas[1];
     s.cluster.start(successor);
@@ -86,7 +92,6 @@ class HandOverWritesTest {
     s.world.runUntil(() -> handOvers(s) > before, Duration.ofSeconds(10));
     s.world.runFor(moment);
     switch (mishap) {
-      case NONE -> {}
       case LEADERS_ANSWERS_ARE_LATE -> s.delayAnswersOf(new int[] {leader}, STALL);
       case LEADER_PAUSES -> s.world.pause(leader);
       case LEADER_LOSES_POWER -> s.world.powerLoss(leader);

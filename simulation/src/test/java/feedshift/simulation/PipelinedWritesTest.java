@@ -8,8 +8,10 @@ import feedshift.harness.history.Exchange;
 import feedshift.harness.history.Fault.Reach;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -30,9 +32,12 @@ class PipelinedWritesTest {
   private static final JsonMapper JSON = new JsonMapper();
 
   private final Map<Long, Long> saved = new TreeMap<>();
+  private final Set<Long> resent = new HashSet<>();
   private boolean isStopped;
   private int writing = WRITERS;
-  private int resent;
+
+  /** The writes that waited out a change of leader. */
+  private int failedOver;
 
   /** The writes that waited for a commit of over a round, and yet had not queued at the gateway. */
   private int pipelined;
@@ -55,7 +60,7 @@ class PipelinedWritesTest {
           s.world.runUntil(() -> writing == 0, Duration.ofSeconds(60));
           s.cluster.resetDelays();
 
-          assertThat(resent).isPositive();
+          assertThat(failedOver).isPositive();
           assertThat(pipelined).isGreaterThan(500);
           s.inBothOnceFresh(dc -> {
             Map<Long, List<Long>> exported = new TreeMap<>();
@@ -80,14 +85,13 @@ class PipelinedWritesTest {
         });
   }
 
-  /** The faults excuse only a write that its lost leader may have saved. */
+  /** The faults excuse no call. */
   private static void checkServed(Exchange exchange) {
     if (exchange.call().needsAdminToken()) {
       return;
     }
-    if (exchange.reply().isUnknown()) {
-      assertThat(exchange.reply().body()).contains("its leader changed");
-    } else if (!exchange.call().isWrite()) {
+    assertThat(exchange.reply().isUnknown()).as(exchange.reply().body()).isFalse();
+    if (!exchange.call().isWrite()) {
       assertThat(exchange.end() - exchange.start()).isLessThanOrEqualTo(Exchange.SECOND);
     }
   }
@@ -142,15 +146,22 @@ class PipelinedWritesTest {
 
   private void write(Scenario s, long actor) {
     long first = saved.getOrDefault(actor, 0L);
+    long sent = s.world.nanoTime();
     s.cluster.send(
         s.app.gateway(EAST),
         App.write(
             App.each(first, EVENTS_IN_A_WRITE, id -> s.app.like(actor, id, Scenario.AUTHOR, 1))),
         reply -> {
           if (reply.isUnknown()) {
-            resent++;
+            // A sound leader's answer was lost. No change of leader may fail a write.
+            assertThat(reply.text()).contains("(timeout)");
+            resent.add(actor);
           } else {
             assertThat(reply.status()).isEqualTo(200);
+            if (!resent.remove(actor)) {
+              assertThat(reply.json().required("saved").asInt()).isEqualTo(EVENTS_IN_A_WRITE);
+            }
+            failedOver += s.world.nanoTime() - sent > Duration.ofMillis(300).toNanos() ? 1 : 0;
             saved.put(actor, first + EVENTS_IN_A_WRITE);
             String timing = reply.headerMap().getOrDefault("Server-Timing", "");
             pipelined += timing.contains("commit") && !timing.matches("(.* )?queue.*") ? 1 : 0;

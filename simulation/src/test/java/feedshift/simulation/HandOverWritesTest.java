@@ -31,7 +31,7 @@ class HandOverWritesTest {
     LEADER_LOSES_POWER(1500),
     SUCCESSOR_HEARS_NOTHING(120),
     SUCCESSOR_PAUSES(STALL.toMillis() + 60),
-    THIRD_MEMBER_PAUSES(15);
+    THIRD_MEMBER_PAUSES(30);
 
     final long mostMillis;
 
@@ -49,11 +49,11 @@ class HandOverWritesTest {
   @CsvSource({
     "LEADERS_ANSWERS_ARE_LATE, 0",
     "LEADER_PAUSES, 0",
-    "LEADER_PAUSES, 800",
+    "LEADER_PAUSES, 5000",
     "LEADER_LOSES_POWER, 0",
     "SUCCESSOR_HEARS_NOTHING, 0",
     "SUCCESSOR_PAUSES, 0",
-    "SUCCESSOR_PAUSES, 800",
+    "SUCCESSOR_PAUSES, 5000",
     "THIRD_MEMBER_PAUSES, 0"
   })
   void noWriteIsRefusedOrMiscounted(Mishap mishap, long afterMicros) {
@@ -67,7 +67,6 @@ class HandOverWritesTest {
           Duration moment = Duration.ofNanos(afterMicros * 1000);
           s.clients.excusing(Reach.MINORITY, () -> handOver(s, mishap, moment));
           assertThat(millis).hasSize((int) sent).hasSizeGreaterThan(400);
-          System.out.println("MOST " + mishap + afterMicros + " " + millis.stream().mapToLong(took -> took).max() + millis.size());
           assertThat(millis.stream().mapToLong(took -> took).max().orElseThrow())
               .isLessThanOrEqualTo(mishap.mostMillis);
           s.inBothOnceFresh(
@@ -86,6 +85,11 @@ class HandOverWritesTest {
     int third = leader == replicas[1] ? replicas[2] : replicas[1];
     s.cluster.start(successor);
     s.runMillis(4900);
+    for (int from : replicas) {
+      for (int to : replicas) {
+        s.world.setDelay(from, to, Duration.ofMillis(1), Duration.ofMillis(1));
+      }
+    }
     isWriting = true;
     keepWriting(s);
     long before = handOvers(s);

@@ -73,7 +73,8 @@ class FoundFaultsTest {
               s.runMillis(1000);
               s.world.cut(leader, gateway);
               s.world.after(Duration.ofMillis(100), () -> s.cluster.kill(leader));
-              assertThat(s.cluster.call(gateway, write).status()).isEqualTo(503);
+              assertThat(s.cluster.call(gateway, write).text())
+                  .isEqualTo("{\"saved\":1,\"duplicates\":0}");
               assertThat(s.cluster.call(gateway, write).json().get("duplicates").asInt()).isOne();
               s.world.heal();
               s.cluster.start(leader);

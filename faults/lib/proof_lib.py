@@ -1,6 +1,7 @@
 """Helpers for the scripts about verification, relays and rebalancing."""
 
 import collections
+import contextlib
 import json
 import os
 import random
@@ -207,7 +208,7 @@ class Linked(Cluster):
     def behind(self, link, *names, only=None):
         self.stop(*names)
         for name in names:
-            f = self.file
+            f = super().file
             for n in f["nodes"]:
                 if n["dc"] == "east" and "log" in n["roles"] and only in (None, n["name"]):
                     n["port"] = link.to(n["port"])
@@ -363,6 +364,19 @@ class Deployed(Linked):
     def __exit__(self, *_):
         self.stop(*list(self.procs))
         shutil.rmtree(self.top, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def with_spare_copies(bin, link, name):
+    """Gives a cluster with no hot set, whose two list nodes each hold both shards. The named one runs behind the link."""
+    with Deployed(bin, ["gateway", "list", "list"] + ["log,control,row"] * 3, "--shards", "2", "--content-shards", "0", "--partitions", "1") as c:
+        edit(c, lambda f: [n.update(hot_set_mb=0) for n in f["nodes"] if "gateway" in n["roles"]])
+        c.stop("east-gateway-1")
+        c.start("east-gateway-1")
+        c.behind(link, name)
+        c.await_nodes()
+        need(until(lambda: all(len(s["live"]) == 2 for s in shards(c)), 60), lambda: "no spare copies: " + summary(c))
+        yield c
 
 
 def load(c, count, event):

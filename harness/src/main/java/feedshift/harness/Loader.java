@@ -57,7 +57,8 @@ final class Loader {
       int connections =
           Math.min(wanted, Math.max(1, CONNECTIONS_PER_CORE * Rig.CORES / shares.size()));
       AtomicLong nextBatch = new AtomicLong(share.rank());
-      // One client sees all open requests, so they do not pile up at a gateway whose window is full.
+      // One client sees all open requests, so they do not pile up at a gateway whose window is
+      // full.
       Client client = rig.newClient(share.dc());
       for (int i = 0; i < connections; i++) {
         senders.add(() -> sendBatches(client, share, nextBatch, total));

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.LogApi;
 import feedshift.core.config.Role;
-import feedshift.runtime.Refused;
 import feedshift.harness.history.Fault.Reach;
+import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,7 +63,7 @@ class HandOverWritesTest {
         s -> {
           s.clients.setRate(1);
           old = like(s, 0);
- s.app.save(EAST, old);
+          s.app.save(EAST, old);
           Duration moment = Duration.ofNanos(afterMicros * 1000);
           s.clients.excusing(Reach.MINORITY, () -> handOver(s, mishap, moment));
           assertThat(millis).hasSize((int) sent).hasSizeGreaterThan(400);
@@ -120,8 +120,7 @@ class HandOverWritesTest {
   private static int leaderOf(Scenario s, int one, int other) {
     int partition = s.cluster.layout.partitionOf(Scenario.AUTHOR);
     try {
-      s.world.call(
-          other, one, LogApi.APPEND, new LogApi.Append(partition, new byte[0]));
+      s.world.call(other, one, LogApi.APPEND, new LogApi.Append(partition, new byte[0]));
       return one;
     } catch (Refused _) {
       return other;

@@ -76,7 +76,8 @@ public final class EarlierAttempts {
         }
       }
     }
-    // The first attempt that arrives saves all that is new, so no other key matters once it is found.
+    // The first attempt that arrives saves all that is new, so no other key matters once it is
+    // found.
     return saved.isEmpty() && !seesEveryKey
         ? answer
         : answer.covering(withSaved(answer.outcomes(), request, saved));

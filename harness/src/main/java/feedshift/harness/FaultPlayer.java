@@ -108,6 +108,10 @@ final class FaultPlayer {
         .say(
             "  %s at %.0f%% of a move"
                 .formatted((fault.name() + " " + node).strip(), 100 * progress));
+    if (fault.harm().followsTheMove()) {
+      // The page cache does not outlast a loss of power.
+      victims.forEach(victim -> admin.onNode("evict", victim));
+    }
     long began = clock.getAsLong();
     Runnable mend = strike(fault, victims, mover);
     long ended = clock.getAsLong();
@@ -147,7 +151,6 @@ final class FaultPlayer {
         processes.signal("STOP", victims);
         Threads.sleep(fault.length());
         processes.kill(victims);
-        victims.forEach(cluster::evict);
         return () -> processes.boot(victims);
       }
     }

@@ -7,7 +7,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,18 +96,6 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new RunFailed("cannot find " + clusterFile(), e);
     }
-  }
-
-  /** Saves a stopped node's files, and drops them from the page cache. */
-  void evict(ClusterFile.Node node) {
-    String drop = "for f; do dd of=\"$f\" oflag=nocache conv=notrunc,fdatasync count=0; done";
-    String folder = Objects.requireNonNull(node.dataDir());
-    await(
-        start(
-            List.of("find", folder, "-type", "f", "-exec", "sh", "-ec", drop, "sh", "{}", "+"),
-            output("find", "dd")),
-        "find",
-        "dd");
   }
 
   void copyLogsTo(Path folder) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import feedshift.cli.console.Failure;
+import feedshift.cli.sizing.FullScale;
 import feedshift.cli.sizing.Machine;
 import feedshift.cli.sizing.Plans;
 import feedshift.core.config.ClusterConfig;
@@ -188,6 +189,24 @@ class ZonesTest {
   }
 
   @Test
+  void evenTwoListNodesGiveEveryShardASecondCopy() {
+    for (int lists = 2; lists <= 9; lists++) {
+      for (int rows : new int[] {3, 6, 9}) {
+        List<String> hosts = new ArrayList<>();
+        IntStream.range(0, lists).forEach(i -> hosts.add("list" + i + " east 4 list"));
+        IntStream.range(0, rows).forEach(i -> hosts.add("row" + i + " east 4 row"));
+        IntStream.range(0, 3).forEach(i -> hosts.add("n" + i + " east 4 gateway,log,control"));
+        Layout layout = new Layout(deploy(hosts));
+        assertThat(IntStream.range(0, layout.shards()))
+            .as("%d list and %d row nodes", lists, rows)
+            .allMatch(shard ->
+                layout.listNodes(Dc.EAST, shard).length > 1
+                    || ListPairs.spareNode(layout, Dc.EAST, shard) != ListPairs.NOBODY);
+      }
+    }
+  }
+
+  @Test
   void noZoneHasAllHubsOfAJobOrAllGatewaysForWrites() {
     Layout large = new Layout(deploy(zoneByZone(488)));
     Hubs hubs = new Hubs(large, large.nodes(Dc.EAST, Role.GATEWAY)[0]);
@@ -199,6 +218,33 @@ class ZonesTest {
     int[] forWrites =
         IntStream.of(small.nodes(Dc.EAST, Role.GATEWAY)).filter(small::isWriteGateway).toArray();
     assertThat(Set.copyOf(zonesOf(small, forWrites))).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void twoZonesHaveAllTheGatewaysThatTheOtherRolesCanKeepBusy() {
+    for (int machines : new int[] {24, 39, 42, 63, 96}) {
+      List<String> hosts = zoneByZone(machines);
+      Layout zoned = new Layout(deploy(hosts));
+      List<String> zones = zonesOf(zoned, zoned.nodes(Dc.EAST, Role.GATEWAY));
+      // At full scale, gateways have two thirds of the row nodes' cores. Roles grow by three.
+      double needed = (zoned.nodes(Dc.EAST, Role.ROW).length - 3) * 2.0 / 3;
+      assertThat(zones)
+          .as("%d machines", machines)
+          .allMatch(zone -> zones.size() - Collections.frequency(zones, zone) >= needed);
+    }
+  }
+
+  @Test
+  void theRoomForALostZoneIsThatOfTheWeakestRole() {
+    List<String> hosts = new ArrayList<>();
+    for (String zone : List.of("a", "b", "c")) {
+      hosts.add("g%s east %d gateway zone=%s".formatted(zone, zone.equals("a") ? 24 : 6, zone));
+      hosts.add("l%s east 32 log,control zone=%s".formatted(zone, zone));
+      hosts.add("r%s east 16 row zone=%s".formatted(zone, zone));
+    }
+    hosts.add("list east 4 list zone=a");
+    assertThat(FullScale.describeRoomForLostZone(deploy(hosts), Dc.EAST))
+        .contains("5,000 pages and 150,000 events");
   }
 
   private static List<String> zoneByZone(int machines) {

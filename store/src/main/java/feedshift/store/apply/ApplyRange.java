@@ -18,13 +18,13 @@ import java.util.List;
 record ApplyRange(List<ShardReplica> copies, Cut end, boolean joinsOthers) {
   /** The next step for {@code first} or for those behind it, among copies with the same target. */
   static ApplyRange next(ShardReplica first, List<ShardReplica> alike, Cut target) {
-    // A copy that is far behind, as in a backfill, must not keep the others waiting.
+    // A backfill that is far behind must not keep the others waiting.
     long nearby = events(first) - events(first) / 8;
     List<ShardReplica> saved =
         first.isLive || events(first) == 0
             ? List.of(first)
             : alike.stream()
-                .filter(copy -> events(copy) >= nearby)
+                .filter(copy -> copy.isVouched || events(copy) >= nearby)
                 .sorted(Comparator.comparingLong(ApplyRange::events))
                 .toList();
     long[] from = saved.getFirst().positions;

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a {@link ApplyBatch} runs: its source, its threads, its pace and its memory. */
@@ -46,6 +47,9 @@ final class StepPlanner {
   private final Throttle throttle;
   private final Room room;
   private final LogReserve reserve;
+
+  /** Control's word that reads wait for this node's returning copies. */
+  volatile boolean isAwaited;
 
   StepPlanner(StoreNode node, Copies copies, LogClient log, Throttle throttle, Room room) {
     this.room = room;
@@ -135,7 +139,11 @@ final class StepPlanner {
     if (pace != null) {
       log.repeatAt(pace::boundsForLog);
     }
-    Executor threads = pace == null ? host.background() : pace.threads();
+    Executor yielding = pace == null ? host.background() : pace.threads();
+    // After a power cut, cold code keeps all cores busy, and background threads hardly run.
+    BooleanSupplier isUrgent = () -> isReturning && isAwaited;
+    log.hurryWhile(isUrgent);
+    Executor threads = task -> (isUrgent.getAsBoolean() ? host.workers() : yielding).execute(task);
     return manner(true, source, threads, builders, pace, scratch);
   }
 

@@ -20,7 +20,10 @@ import java.util.concurrent.TimeUnit;
 final class DiskClock {
   enum Kind {
     READ,
-    WRITE
+    WRITE,
+
+    /** The kernel holds such writes back by itself, so a long one says nothing of the disk. */
+    WRITE_BACK
   }
 
   /** The numbers in the shared memory. Any values are harmless, and lost updates are too. */
@@ -89,7 +92,7 @@ final class DiskClock {
   /** Runs a transfer in its turn, with so many under way on the machine on average. */
   void run(Kind kind, double depth, Runnable transfer) {
     Field usualTime = kind == Kind.READ ? Field.USUAL_READ_NANOS : Field.USUAL_WRITE_NANOS;
-    if (kind == Kind.WRITE) {
+    if (kind != Kind.READ) {
       host.rest(nanosUntil(get(Field.WRITES_PAUSED_UNTIL), host.nanoTime()));
     }
     host.rest(book((long) (usualNanos(usualTime) / depth)));

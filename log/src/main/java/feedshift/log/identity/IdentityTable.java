@@ -3,31 +3,38 @@ package feedshift.log.identity;
 import feedshift.engine.CellSink;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Pacer;
 import feedshift.runtime.SecretHash;
+import feedshift.views.sort.KeySorter;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.util.Arrays;
 
-/** Sightings of identities in memory: parallel arrays under an open-addressing hash table. */
+/**
+ * Sightings of identities in memory, under an open-addressing hash table. Only a leader looks
+ * identities up, so the hash table is filled by the first lookup that needs it.
+ */
 public final class IdentityTable {
-  private long[] actors;
-  private long[] ids;
-  private long[] hashes;
-  private long[] wheres;
-  private long[] stamps;
+  // A sighting's fields stand side by side, since it is read in an order that no cache foresees.
+  private static final int ID = 1;
+  private static final int HASH = 2;
+  private static final int WHERE = 3;
+  private static final int STAMP = 4;
+  private static final int WIDTH = 5;
 
-  /** A sighting's number plus one, or 0. At most half full. */
-  private int[] slots;
-
+  private long[] sightings;
   private int size;
 
+  /**
+   * The low bits are a sighting's number plus one, and the others are of its hash. So a lookup
+   * seldom reads another identity's sighting. At most half are not 0.
+   */
+  private int[] slots = {0};
+
+  private int linked;
+
   public IdentityTable(int expected) {
-    int capacity = Integer.highestOneBit(Math.max(expected, 4) * 2 - 1);
-    actors = new long[capacity];
-    ids = new long[capacity];
-    hashes = new long[capacity];
-    wheres = new long[capacity];
-    stamps = new long[capacity];
-    slots = new int[capacity * 2];
+    sightings = new long[WIDTH * Integer.highestOneBit(Math.max(expected, 4) * 2 - 1)];
   }
 
   public int size() {
@@ -39,37 +46,46 @@ public final class IdentityTable {
    * IdentityMatches#add} and {@link IdentityMatches#stampOf}.
    */
   public void add(long actor, long id, long hash, long where, long stamp) {
-    if (size == actors.length) {
-      grow();
+    int at = WIDTH * size++;
+    if (at == sightings.length) {
+      sightings = Arrays.copyOf(sightings, 2 * at);
     }
-    actors[size] = actor;
-    ids[size] = id;
-    hashes[size] = hash;
-    wheres[size] = where;
-    stamps[size] = stamp;
-    link(size++);
+    sightings[at] = actor;
+    sightings[at + ID] = id;
+    sightings[at + HASH] = hash;
+    sightings[at + WHERE] = where;
+    sightings[at + STAMP] = stamp;
   }
 
+  /** Use it on one thread at a time. */
   public void find(long actor, long id, IdentityMatches into) {
-    for (int slot = firstSlot(actor, id); slots[slot] != 0; slot = nextSlot(slot)) {
-      int i = slots[slot] - 1;
-      if (ids[i] == id && actors[i] == actor) {
-        into.add(hashes[i], wheres[i]);
+    if (linked < size) {
+      linkNew();
+    }
+    long hash = SecretHash.of(actor, id);
+    int mask = slots.length - 1;
+    for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+      if ((slots[slot] & ~mask) == tagOf(hash, mask)) {
+        int at = WIDTH * ((slots[slot] & mask) - 1);
+        if (sightings[at] == actor && sightings[at + ID] == id) {
+          into.add(sightings[at + HASH], sightings[at + WHERE]);
+        }
       }
     }
   }
 
   /** Writes one cell for each identity, in order. It changes nothing, so lookups may go on. */
   public void writeSorted(CellSink out) {
-    int[] order = new int[size];
-    Arrays.setAll(order, i -> i);
-    LongArrays.radixSortIndirect(order, actors, ids, 0, size, false);
+    int[] order = sortedPlaces();
     ByteWriter value = new ByteWriter();
     for (int n = 0; n < size; n++) {
-      int i = order[n];
-      value.putLong(hashes[i]).putSignedVarLong(wheres[i]).putVarLong(stamps[i]);
-      if (n + 1 == size || ids[order[n + 1]] != ids[i] || actors[order[n + 1]] != actors[i]) {
-        out.add(actors[i], ids[i], value.array(), 0, value.size());
+      int at = order[n];
+      value
+          .putLong(sightings[at + HASH])
+          .putSignedVarLong(sightings[at + WHERE])
+          .putLongVarLong(sightings[at + STAMP]);
+      if (n + 1 == size || compare(at, order[n + 1]) != 0) {
+        out.add(sightings[at], sightings[at + ID], value.array(), 0, value.size());
         value.clear();
       }
     }
@@ -83,31 +99,60 @@ public final class IdentityTable {
     }
   }
 
-  private void grow() {
-    actors = Arrays.copyOf(actors, size * 2);
-    ids = Arrays.copyOf(ids, size * 2);
-    hashes = Arrays.copyOf(hashes, size * 2);
-    wheres = Arrays.copyOf(wheres, size * 2);
-    stamps = Arrays.copyOf(stamps, size * 2);
-    slots = new int[size * 4];
-    for (int i = 0; i < size; i++) {
-      link(i);
+  /** Sorts plain numbers, of an actor's leading bits and a sighting's number, and then the ties. */
+  private int[] sortedPlaces() {
+    long allActors = 0;
+    for (int n = 0; n < size; n++) {
+      allActors |= sightings[WIDTH * n];
+    }
+    int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(size);
+    long numberMask = (1L << numberBits) - 1;
+    int dropped = Math.max(0, numberBits + 1 - Long.numberOfLeadingZeros(allActors));
+    long[] keys = new long[size];
+    for (int n = 0; n < size; n++) {
+      keys[n] = sightings[WIDTH * n] >>> dropped << numberBits | n;
+    }
+    new KeySorter().sort(keys, size, Pacer.NONE);
+    long[] spare = keys.clone();
+    LongComparator byIdentity =
+        (one, other) ->
+            compare(WIDTH * (int) (one & numberMask), WIDTH * (int) (other & numberMask));
+    for (int first = 0, end = 1; first < size; end++) {
+      if (end == size || (keys[end] ^ keys[first]) > numberMask) {
+        if (end - first > 1) {
+          LongArrays.mergeSort(keys, first, end, byIdentity, spare);
+        }
+        first = end;
+      }
+    }
+    int[] places = new int[size];
+    Arrays.setAll(places, n -> WIDTH * (int) (keys[n] & numberMask));
+    return places;
+  }
+
+  private int compare(int one, int other) {
+    return sightings[one] != sightings[other]
+        ? Long.compare(sightings[one], sightings[other])
+        : Long.compare(sightings[one + ID], sightings[other + ID]);
+  }
+
+  private void linkNew() {
+    if (2 * size > slots.length) {
+      slots = new int[2 * sightings.length / WIDTH];
+      linked = 0;
+    }
+    int mask = slots.length - 1;
+    for (; linked < size; linked++) {
+      long hash = SecretHash.of(sightings[WIDTH * linked], sightings[WIDTH * linked + ID]);
+      int slot = (int) hash & mask;
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & mask;
+      }
+      slots[slot] = tagOf(hash, mask) | (linked + 1);
     }
   }
 
-  private void link(int i) {
-    int slot = firstSlot(actors[i], ids[i]);
-    while (slots[slot] != 0) {
-      slot = nextSlot(slot);
-    }
-    slots[slot] = i + 1;
-  }
-
-  private int firstSlot(long actor, long id) {
-    return (int) SecretHash.of(actor, id) & (slots.length - 1);
-  }
-
-  private int nextSlot(int slot) {
-    return (slot + 1) & (slots.length - 1);
+  private static int tagOf(long hash, int mask) {
+    return (int) (hash >>> Integer.SIZE) & ~mask;
   }
 }

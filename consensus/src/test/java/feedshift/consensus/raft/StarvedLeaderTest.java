@@ -37,6 +37,21 @@ class StarvedLeaderTest {
   }
 
   @Test
+  void aMachineThatLeadsOtherGroupsMustBeSoMuchCalmer() {
+    for (TestGroup.Member member : group.members) {
+      member.joinAnother(101, 2, 0, 1);
+      member.joinAnother(102, 2, 1, 0);
+    }
+    leaveStarvedMachines();
+    run(5, 0, 0, 0);
+    run(10, 18, 9, 1);
+    assertThat(group.leaderships).isOne();
+    run(1, 18, 8, 1);
+    run(1, 90, 8, 1);
+    assertThat(group.leader().node).isOne();
+  }
+
+  @Test
   void aLeaderStaysIfNoMachineIsFarBetter() {
     leaveStarvedMachines();
     run(60, 30, 15, 20);

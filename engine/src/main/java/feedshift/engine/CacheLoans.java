@@ -76,6 +76,11 @@ public final class CacheLoans {
     return loan;
   }
 
+  /** Gets memory ready for so many more bytes of loans or of the cache, within the limit. */
+  public void prepare(long bytes) {
+    spare.grow(bytes, unusedBytes.getAsLong() - lentBytes());
+  }
+
   private synchronized @Nullable Loan add(long size, Consumer<Loan> onRecall) {
     if (lentBytes + size > unusedBytes.getAsLong()) {
       return null;

@@ -90,11 +90,6 @@ final class NodeCache {
     return parts.stream().mapToLong(value).sum();
   }
 
-  /** Gets memory ready for so many more bytes of parts, within the limit. */
-  void prepare(long bytes) {
-    spare.grow(bytes, unusedBytes() - loans.lentBytes());
-  }
-
   private long unusedBytes() {
     return limit - sum(part -> part.taken);
   }

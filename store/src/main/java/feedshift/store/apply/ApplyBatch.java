@@ -94,7 +94,7 @@ public final class ApplyBatch {
   static final int HEADER_GROWTH = 3;
 
   /** How many chunks of each partition a replay asks for at once, if memory allows. */
-  private static final int MOST_AHEAD = 12;
+  private static final int MOST_AHEAD = 24;
 
   private static final long LEAST_FREE_BYTES = 256 << 20;
 
@@ -131,7 +131,7 @@ public final class ApplyBatch {
 
   private final Set<ShardReplica> stopped = ConcurrentHashMap.newKeySet();
   private volatile boolean isCancelled;
-  private Executor contentThreads;
+  private Executor urgentThreads;
   private long stageBegan;
   private CpuTimes timesBefore = CpuTimes.UNKNOWN;
   private long leastFreeBytes;
@@ -167,7 +167,7 @@ public final class ApplyBatch {
     this.copies = copies;
     this.target = target;
     this.manner = manner;
-    contentThreads = manner.threads();
+    urgentThreads = manner.threads();
     this.spool = spool;
     shards = copies.stream().mapToInt(copy -> copy.shard).toArray();
     from = copies.getFirst().positions;
@@ -200,9 +200,12 @@ public final class ApplyBatch {
     }
   }
 
-  /** Has the shards without feeds built on other threads than the rest. Call before the start. */
-  void buildContentOn(Executor threads) {
-    contentThreads = threads;
+  /**
+   * Names other threads for what the rest waits for: sorting the posts, and
+   * building the shards without feeds. Call before the start.
+   */
+  void hurryOn(Executor threads) {
+    urgentThreads = threads;
   }
 
   void start() {
@@ -596,7 +599,7 @@ public final class ApplyBatch {
     }
     endStage("asked for earlier posts");
     loop.offload(
-        manner.threads(),
+        urgentThreads,
         () -> posts.finish(pacer(this::isAbandoned)),
         this::sortedPosts,
         failure -> {
@@ -655,7 +658,7 @@ public final class ApplyBatch {
   private void build(@Nullable StepPosts sorted, int index, ShardReplica copy) {
     double progress = (double) Arrays.stream(reached).sum() / target.events();
     Spool.Shard slices = spool.of(index);
-    Executor threads = layout.sharding().holdsFeeds(copy.shard) ? manner.threads() : contentThreads;
+    Executor threads = layout.sharding().holdsFeeds(copy.shard) ? manner.threads() : urgentThreads;
     ShardChanges presorted = presorter == null ? null : presorter.take(index, threads);
     // What was presorted is on the disk twice until the build frees the spool's copy.
     FanOutLimits limits =

@@ -80,10 +80,9 @@ final class StepPlanner {
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
     ApplyBatch step =
         new ApplyBatch(node, owner, group, target, manner, new Spool(group.size(), space, most));
-    // A content shard is the longest task, and a worker gets three times a background thread's
-    // share.
+    // A worker gets three times a background thread's share.
     if (manner.isReplay() && areWorkersFree()) {
-      step.buildContentOn(host.workers());
+      step.hurryOn(host.workers());
     }
     return step;
   }
@@ -125,8 +124,10 @@ final class StepPlanner {
     // Nodes end their builds at different times, so later rounds share the log's cache instead.
     ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : unrelayed;
     relays.prepareFor(target.events());
+    Executor relayThreads = throttle.isHarmless() ? host.workers() : throttle.threads();
+    relays.spillTo(scratch, relayThreads);
     if (node.view() == null) {
-      relays.deriveOn(throttle.isHarmless() ? host.workers() : throttle.threads());
+      relays.deriveOn(relayThreads);
     }
     Throttle pace =
         isReturning

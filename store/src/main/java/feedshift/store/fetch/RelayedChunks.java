@@ -1,26 +1,25 @@
 package feedshift.store.fetch;
 
 import feedshift.core.api.DcState;
-import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Changes;
 import feedshift.core.api.LogApi.ChangesQuery;
 import feedshift.core.api.StoreApi;
-import feedshift.core.config.Layout;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.CacheBudget;
+import feedshift.views.sort.Scratch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -28,77 +27,64 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The chunks that this node relays. It fetches one, for all the circle's shards, when its own
- * replay gets there, and keeps it until the others have taken their parts or the room is needed.
+ * The chunks that this node relays. It fetches one, for all the circle's shards, as soon as any node
+ * asks, and keeps it until all have taken their parts. When memory runs short, the parts of nodes
+ * that trail become {@link SpilledParts}.
  *
- * <p>A node that asks early waits for that, and few chunks are kept at a time. If this node falls
- * behind, it passes its chunks on to their substitutes, which halves its work. It does so only
- * while the other relays have room for what it has yet to take. Past that the others wait for it,
- * since the log would have to read those chunks again. A node that has waited in vain is not made
- * to wait again until the two are back in step.
+ * <p>It takes on only chunks that its {@link OwnReplay} is about to reach. So a node that falls
+ * behind passes its relaying on, which halves its work, and the quickest nodes relay the most.
  */
 final class RelayedChunks {
+  /** A caller hears after this long that the relay still waits for the log. */
   static final Duration PATIENCE = Duration.ofSeconds(3);
+
   private static final Duration TICK = Duration.ofMillis(100);
 
-  /** Nodes in step reach a chunk within less than this of each other. */
-  private static final long BEHIND_NANOS = Duration.ofMillis(200).toNanos();
-
+  /** Nothing is kept for a node that has not asked for this long. */
   private static final long KEPT_IDLE_NANOS = Duration.ofSeconds(10).toNanos();
-
-  private record Start(int partition, LogApi.Place from) {
-    static Start of(ChangesQuery query) {
-      return new Start(query.partition(), query.from());
-    }
-  }
 
   private record Request(
       int node, ChangesQuery query, long since, CompletableFuture<Changes> answer) {}
 
+  /** What a node has last asked for, and when. */
+  private record Taker(int[] shards, long askedAt) {}
+
   private static final class Chunk {
+    final BitSet takersLeft = new BitSet();
+    final List<Request> waiting = new ArrayList<>();
     @Nullable Changes changes;
-    int takersLeft;
     long askedAt;
   }
 
   private final Host host;
+  private final Loop loop;
   private final ChangeSource log;
   private final int[] shards;
   private final Supplier<Circle> circle;
-  private final LinkedHashMap<Start, Chunk> chunks = new LinkedHashMap<>();
-  private final List<Request> waiting = new ArrayList<>();
-
-  /** The chunks that it has left to their substitutes, and that its own replay has yet to reach. */
-  private final Set<Start> passedOn = new HashSet<>();
-
-  /** The chunks that it will load as their substitute, if their relays do not give them. */
-  private final Set<Start> standingBy = new HashSet<>();
-
-  /** For each partition, what this node's own replay has asked for last. */
-  private final @Nullable ChangesQuery[] ownPlace;
-
-  /** The pairs of a node and a partition for which a wait was in vain. */
-  private final BitSet farAhead = new BitSet();
-
+  private final OwnReplay own;
+  private final Map<ChunkStart, Chunk> chunks = new LinkedHashMap<>();
+  private final Map<Integer, Taker> takers = new HashMap<>();
+  private @Nullable Supplier<SpilledParts> newSpill;
+  private @Nullable SpilledParts spilled;
   private long bytes;
-  private long largestChunkBytes;
   private long usedAt;
-  private boolean hasTakers;
+  private boolean isInUse;
 
   /** {@code shards} are consecutive, and are those that the circle's nodes may ask for. */
   RelayedChunks(
       Host host,
       Loop loop,
-      Layout layout,
       ChangeSource log,
       int[] shards,
       Supplier<Circle> circle,
+      OwnReplay own,
       LongSupplier lineage) {
-    this.circle = circle;
     this.host = host;
+    this.loop = loop;
     this.log = log;
     this.shards = shards;
-    ownPlace = new ChangesQuery[layout.partitions()];
+    this.circle = circle;
+    this.own = own;
     host.serve(
         StoreApi.RELAY,
         (node, query) -> {
@@ -109,82 +95,31 @@ final class RelayedChunks {
           }
           DcState.requireLineage(query.lineage(), lineage.getAsLong());
           Request request = new Request(node, query, host.nanoTime(), new CompletableFuture<>());
-          loop.execute(() -> {
-            usedAt = host.nanoTime();
-            hasTakers = true;
-            if (!settle(request)) {
-              waiting.add(request);
-            }
-          });
+          loop.execute(() -> serve(request));
           return request.answer();
         });
     loop.execute(() -> loop.every(TICK, this::tick));
   }
 
-  /** Notes how far this node's own replay is. */
-  void reached(ChangesQuery query) {
-    ownPlace[query.partition()] = query;
-    passedOn.removeIf(it -> it.partition() == query.partition() && query.from().holds(it.from()));
-    waiting.removeIf(
-        request -> request.query().partition() == query.partition() && settle(request));
+  /** Says where the parts of trailing nodes go, and on which threads. */
+  void spillTo(Scratch scratch, Executor threads) {
+    newSpill = () -> new SpilledParts(loop, scratch, threads, CacheBudget.relay(host) / 2);
   }
 
   /** Whether another node has lately asked for a chunk. */
   boolean hasTakers() {
-    return hasTakers;
+    return takers.keySet().stream().anyMatch(node -> node != host.node());
   }
 
-  /** Whether the others were sent to the chunk's substitute. Ask before {@link #reached}. */
-  boolean hasPassedOn(ChangesQuery query) {
-    return passedOn.contains(Start.of(query));
-  }
-
-  /** Has requests for a chunk wait, until this node knows whether it must load it. */
-  void standBy(ChangesQuery query) {
-    standingBy.add(Start.of(query));
-  }
-
-  void standDown(ChangesQuery query) {
-    standingBy.remove(Start.of(query));
-    settleAllFor(Start.of(query));
-  }
-
-  private void settleAllFor(Start start) {
-    waiting.removeIf(request -> Start.of(request.query()).equals(start) && settle(request));
-  }
-
-  /** Fetches a chunk for this node's own replay, and for the rest of the circle. */
-  void load(
-      ChangesQuery query,
-      BooleanSupplier isWanted,
-      Consumer<Changes> onChanges,
-      Runnable otherwise) {
-    Start start = Start.of(query);
-    int takers = circle.get().nodes().length - 1;
-    if (takers == 0 || !covers(query) || chunks.containsKey(start)) {
-      otherwise.run();
-      return;
-    }
-    Chunk chunk = new Chunk();
-    chunk.takersLeft = takers;
-    chunk.askedAt = host.nanoTime();
-    chunks.put(start, chunk);
-    log.fetch(
-        query.forShards(shards),
-        isWanted,
-        changes -> {
-          usedAt = host.nanoTime();
-          chunk.changes = changes;
-          bytes += changes.bytes();
-          largestChunkBytes = Math.max(largestChunkBytes, changes.bytes());
-          settleAllFor(start);
-          trimTo(CacheBudget.relay(host));
-          onChanges.accept(partFor(query, changes));
-        },
-        () -> {
-          chunks.remove(start);
-          otherwise.run();
-        });
+  /** Asks this node as the others do, for its own replay. */
+  void ask(ChangesQuery query, Consumer<Changes> onChanges, Runnable otherwise) {
+    Request request = new Request(host.node(), query, host.nanoTime(), new CompletableFuture<>());
+    var _ =
+        request
+            .answer()
+            .whenComplete((changes, refusal) ->
+                loop.execute(refusal == null ? () -> onChanges.accept(changes) : otherwise));
+    serve(request);
   }
 
   /** Whether the log has kept one of this node's own chunks waiting for long. */
@@ -194,66 +129,82 @@ final class RelayedChunks {
         .anyMatch(chunk -> chunk.changes == null && now - chunk.askedAt > PATIENCE.toNanos());
   }
 
-  /** Answers or refuses a request. False if it is to wait. */
-  private boolean settle(Request request) {
+  private void serve(Request request) {
     ChangesQuery query = request.query();
-    Chunk chunk = covers(query) ? chunks.get(Start.of(query)) : null;
-    int pair = Math.max(0, request.node()) * ownPlace.length + query.partition();
-    boolean isOverdue = host.nanoTime() - request.since() > PATIENCE.toNanos();
-    if (chunk == null && covers(query) && passesOn(request)) {
-      return refuse(request, Refused.Reason.NOT_READY, "the relay is behind");
+    if (!covers(query)) {
+      refuse(request, Refused.Reason.NOT_READY, "the relay lacks these shards");
+      return;
     }
-    if (chunk == null) {
-      if (isOverdue) {
-        farAhead.set(pair);
-      }
-      boolean mayCome = isToCome(query) || standingBy.contains(Start.of(query));
-      return (farAhead.get(pair) || !covers(query) || !mayCome)
-          && refuse(request, Refused.Reason.NOT_READY, "the relay lacks this range");
+    noteUse();
+    takers.put(request.node(), new Taker(query.shards(), usedAt));
+    ChunkStart start = ChunkStart.of(query);
+    Chunk chunk = chunks.get(start);
+    if (chunk != null && chunk.changes != null) {
+      give(request, chunk, chunk.changes);
+    } else if (chunk != null) {
+      chunk.waiting.add(request);
+    } else if (spilled == null
+        || !spilled.take(start, request.node(), query.shards(), part -> answer(request, part))) {
+      load(request);
     }
-    Changes changes = chunk.changes;
-    if (changes == null) {
-      return isOverdue && refuse(request, Refused.Reason.OVERLOADED, "the relay waits for the log");
-    }
-    farAhead.clear(pair);
-    if (--chunk.takersLeft == 0) {
-      chunks.remove(Start.of(query));
-      bytes -= changes.bytes();
-    }
-    // This node may aim at a later cut than the caller.
-    if (!query.to().holds(changes.reached())) {
-      return refuse(request, Refused.Reason.NOT_READY, "the relay has a longer range");
-    }
-    request.answer().complete(partFor(query, changes));
-    return true;
   }
 
-  /** Whether a chunk that it has not loaded is left to its substitute, for all who ask. */
-  private boolean passesOn(Request request) {
+  private void noteUse() {
+    usedAt = host.nanoTime();
+    isInUse = true;
+  }
+
+  private void load(Request request) {
+    ChunkStart start = ChunkStart.of(request.query());
+    OwnReplay.Ask ask = own.takeOn(start, waitsForLog());
+    if (ask == null) {
+      refuse(request, Refused.Reason.NOT_READY, "the relay does not take this range on");
+      return;
+    }
+    Chunk chunk = new Chunk();
+    Arrays.stream(circle.get().nodes()).forEach(chunk.takersLeft::set);
+    chunk.askedAt = host.nanoTime();
+    chunk.waiting.add(request);
+    chunks.put(start, chunk);
+    log.fetch(
+        ask.query().forShards(shards),
+        ask.isWanted(),
+        changes -> {
+          noteUse();
+          chunk.changes = changes;
+          bytes += changes.bytes();
+          chunk.waiting.forEach(waiter -> give(waiter, chunk, changes));
+          chunk.waiting.clear();
+          trimTo(CacheBudget.relay(host));
+        },
+        () -> {
+          chunks.remove(start);
+          chunk.waiting.forEach(waiter -> answer(waiter, null));
+        });
+  }
+
+  private void give(Request request, Chunk chunk, Changes whole) {
+    // A tool has no number.
+    if (request.node() >= 0) {
+      chunk.takersLeft.clear(request.node());
+    }
+    if (chunk.takersLeft.isEmpty() && chunks.remove(ChunkStart.of(request.query()), chunk)) {
+      bytes -= whole.bytes();
+    }
+    answer(request, partFor(request.query().shards(), whole));
+  }
+
+  private static void answer(Request request, @Nullable Changes part) {
     ChangesQuery query = request.query();
-    if (circle.get().relayOf(query) != host.node()
-        || circle.get().substituteFor(query) == Circle.NOBODY) {
-      return false;
+    if (part == null) {
+      refuse(request, Refused.Reason.NOT_READY, "the relay lacks this range");
+    } else if (!query.to().holds(part.reached())) {
+      // This node may aim at a later cut than the caller.
+      refuse(request, Refused.Reason.NOT_READY, "the relay has a longer range");
+    } else {
+      var stops = part.nextStops().stream().takeWhile(query.to()::holds).toList();
+      request.answer().complete(part.followedBy(stops));
     }
-    boolean isBehind = !passedOn.isEmpty() || host.nanoTime() - request.since() > BEHIND_NANOS;
-    if (isBehind && othersHaveRoom() && isToCome(query)) {
-      passedOn.add(Start.of(query));
-    }
-    return hasPassedOn(query);
-  }
-
-  /** Each other relay keeps about as many chunks for this node as it has passed on. */
-  private boolean othersHaveRoom() {
-    long kept = (passedOn.size() + 1) * largestChunkBytes;
-    return passedOn.isEmpty() || (kept > 0 && kept <= CacheBudget.relay(host) / 3);
-  }
-
-  private boolean isToCome(ChangesQuery query) {
-    ChangesQuery own = ownPlace[query.partition()];
-    return own != null
-        && !own.from().holds(query.from())
-        && own.to().holds(query.from())
-        && !own.to().equals(query.from());
   }
 
   private static boolean refuse(Request request, Refused.Reason reason, String why) {
@@ -262,16 +213,16 @@ final class RelayedChunks {
   }
 
   /** The checksums stay the log node's, so that they cover this node's memory too. */
-  private Changes partFor(ChangesQuery query, Changes whole) {
+  private Changes partFor(int[] wanted, Changes whole) {
     int[] sums = whole.checksums();
-    IntStream places = Arrays.stream(query.shards()).map(shard -> 1 + shard - shards[0]);
+    IntStream places = Arrays.stream(wanted).map(shard -> 1 + shard - shards[0]);
     return new Changes(
         whole.reached(),
         whole.headers(),
-        Arrays.stream(query.shards())
+        Arrays.stream(wanted)
             .mapToObj(shard -> whole.shards().get(shard - shards[0]))
             .toList(),
-        whole.nextStops().stream().takeWhile(query.to()::holds).toList(),
+        whole.nextStops(),
         whole.replica(),
         whole.pace(),
         whole.ends(),
@@ -286,24 +237,44 @@ final class RelayedChunks {
   }
 
   private void tick() {
-    waiting.removeIf(this::settle);
-    if (host.nanoTime() - usedAt > KEPT_IDLE_NANOS) {
+    long now = host.nanoTime();
+    for (Chunk chunk : chunks.values()) {
+      chunk.waiting.removeIf(request ->
+          request.node() != host.node()
+              && now - request.since() > PATIENCE.toNanos()
+              && refuse(request, Refused.Reason.OVERLOADED, "the relay waits for the log"));
+    }
+    takers.values().removeIf(taker -> now - taker.askedAt() > KEPT_IDLE_NANOS);
+    if (isInUse && now - usedAt > KEPT_IDLE_NANOS) {
+      isInUse = false;
       trimTo(0);
-      farAhead.clear();
-      passedOn.clear();
-      hasTakers = false;
+      own.forget();
+      if (spilled != null) {
+        spilled.close();
+        spilled = null;
+      }
     }
   }
 
-  /** The oldest chunks are those that only absent nodes have yet to take. */
+  /** The oldest chunks are those that only trailing and absent nodes have yet to take. */
   private void trimTo(long budget) {
-    for (Iterator<Chunk> oldest = chunks.values().iterator();
+    for (Iterator<Map.Entry<ChunkStart, Chunk>> oldest = chunks.entrySet().iterator();
         bytes > budget && oldest.hasNext(); ) {
-      Changes changes = oldest.next().changes;
-      if (changes != null) {
-        bytes -= changes.bytes();
+      Map.Entry<ChunkStart, Chunk> next = oldest.next();
+      Changes whole = next.getValue().changes;
+      if (whole != null) {
+        next.getValue().takersLeft.stream().forEach(node -> spill(next.getKey(), node, whole));
+        bytes -= whole.bytes();
         oldest.remove();
       }
+    }
+  }
+
+  private void spill(ChunkStart start, int node, Changes whole) {
+    Taker taker = takers.get(node);
+    if (taker != null && newSpill != null) {
+      spilled = spilled == null ? newSpill.get() : spilled;
+      spilled.put(start, node, taker.shards(), partFor(taker.shards(), whole));
     }
   }
 }

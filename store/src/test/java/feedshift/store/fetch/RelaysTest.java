@@ -12,6 +12,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import feedshift.simhost.SimWorld;
+import feedshift.views.sort.Scratch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,11 +136,36 @@ class RelaysTest {
   }
 
   @Test
-  void theOthersWaitForANodeThatIsSomewhatSlow() {
+  void nobodyWaitsForASlowNodeAndItsPartsAreKeptForIt() {
     replays[ODD].keepTime = Duration.ofMillis(30);
     startAll();
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(9));
     await(all());
     assertSent(ONE_COPY * 101 / 100);
+    assertThat(filesForTrailingNodes()).isNotEmpty();
+    world.runFor(Duration.ofSeconds(11));
+    assertThat(filesForTrailingNodes()).isEmpty();
+  }
+
+  @Test
+  void nobodyWaitsForSeveralSlowNodes() {
+    List<Replay> slow = all().subList(0, 4);
+    IntStream.range(0, 4).forEach(node -> slow.get(node).keepTime = Duration.ofMillis(15 + 9 * node));
+    startAll();
+    assertThat(await(all().subList(4, ROW_NODES))).isLessThan(Duration.ofSeconds(9));
+    await(slow);
+    assertSent(ONE_COPY * 101 / 100);
+  }
+
+  @Test
+  void aSlowNodeTurnsToTheLogIfTheRelaysDisksAreFull() {
+    replays[ODD].keepTime = Duration.ofMillis(30);
+    startAll();
+    world.runFor(Duration.ofSeconds(5));
+    IntStream.range(0, ROW_NODES).forEach(node -> world.disk(LOG_NODES + node).setCapacity(0));
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(4));
+    await(all());
+    assertThat(Arrays.stream(sentBy).sum()).isBetween(ONE_COPY * 101 / 100, 2 * ONE_COPY);
   }
 
   /** Relaying is half of a node's work, as at full scale. Waiting for this one would take 40 s. */
@@ -274,6 +300,13 @@ class RelaysTest {
     assertSent(ONE_COPY * 105 / 100);
   }
 
+  private List<String> filesForTrailingNodes() {
+    return IntStream.range(0, ROW_NODES)
+        .mapToObj(node -> world.disk(LOG_NODES + node).folder("scratch").list())
+        .flatMap(List::stream)
+        .toList();
+  }
+
   private void startAll() {
     all().forEach(replay -> replay.start(CHUNKS));
   }
@@ -379,6 +412,7 @@ class RelaysTest {
       LogClient log = new LogClient(loop, layout, host.node());
       log.repeatAt(() -> pace);
       relays = new Relays(host, loop, layout, log, () -> 2);
+      relays.spillTo(new Scratch(host.disk().folder("scratch")), host.workers());
     }
 
     void start(long chunks) {

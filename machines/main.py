@@ -39,6 +39,7 @@ def parse(words: list[str]) -> argparse.Namespace:
         total = commands.add_parser(name, help=summary)
         total.add_argument("outs", type=Path, help="holds each machine's folder, named by its host")
         total.add_argument("--name", default="run")
+    total.add_argument("--dc", choices=kit.SIDES, help="only this data center's machines")
     return parser.parse_args(words)
 
 
@@ -51,7 +52,7 @@ def main() -> None:
     elif options.command == "report":
         report.show(kit.Kit.around_script(), options.outs, options.name)
     elif options.command == "stages":
-        stages.show(kit.Kit.around_script(), options.outs, options.name)
+        stages.show(kit.Kit.around_script(), options.outs, options.name, options.dc)
     else:
         wanted = options.steps.split(",")
         if unknown := set(wanted) - set(steps.STEPS):

@@ -32,17 +32,17 @@ class Span:
     end: float
 
 
-def show(kit: Kit, outs: Path, name: str) -> None:
+def show(kit: Kit, outs: Path, name: str, dc: str | None) -> None:
     result = json.loads((outs / kit.having("load")[0].host / name / "result.json").read_text())
     start = result["start_unix_ms"] / 1000 + result["phases"]["move"]["from_s"]
-    end = start + result.get("whole_s", result["move_s"]) + 1
+    end = start + (result.get("whole_s") or result["move_s"]) + 1
     stages: dict[str, list[Span]] = {}
     for role in ("row", "list"):
-        for node in kit.having(role):
+        for node in kit.having(role, dc):
             for stage, span in spans_of(node, lines_of(outs, node, start, end), start):
                 stages.setdefault(f"{role}: {stage}", []).append(span)
     fetched = quantile(stages["row: fetch"], 0.9).end
-    stages["log: fetch"] = [Span(node, start, fetched) for node in kit.having("log")]
+    stages["log: fetch"] = [Span(node, start, fetched) for node in kit.having("log", dc)]
 
     print(f"The last cutover came after {result['move_s']:.0f} s. Times are from the command on.")
     for stage, spans in stages.items():

@@ -5,9 +5,9 @@ import feedshift.runtime.Reservation;
 import java.util.ArrayDeque;
 
 /**
- * Memory that is touched before a replay or while it waits for the network, and given back just before the cache
- * takes as much. On a virtual machine a first touch costs about 2 s a GB, and a touch of what was
- * freed a moment ago a fortieth of that. Safe on any thread.
+ * Memory that is touched before a replay or while it waits for the network, and given back just
+ * before the cache takes as much. On a virtual machine a first touch costs about 2 s a GB, and a
+ * touch of what was freed a moment ago a fortieth of that. Safe on any thread.
  */
 final class SpareMemory {
   static final long PIECE_BYTES = 16 << 20;

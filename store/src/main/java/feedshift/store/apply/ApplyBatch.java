@@ -201,8 +201,8 @@ public final class ApplyBatch {
   }
 
   /**
-   * Names other threads for what the rest waits for: sorting the posts, and
-   * building the shards without feeds. Call before the start.
+   * Names other threads for what the rest waits for: sorting the posts, and building the shards
+   * without feeds. Call before the start.
    */
   void hurryOn(Executor threads) {
     urgentThreads = threads;

@@ -27,9 +27,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The chunks that this node relays. It fetches one, for all the circle's shards, as soon as any node
- * asks, and keeps it until all have taken their parts. When memory runs short, the parts of nodes
- * that trail become {@link SpilledParts}.
+ * The chunks that this node relays. It fetches one, for all the circle's shards, as soon as any
+ * node asks, and keeps it until all have taken their parts. When memory runs short, the parts of
+ * nodes that trail become {@link SpilledParts}.
  *
  * <p>It takes on only chunks that its {@link OwnReplay} is about to reach. So a node that falls
  * behind passes its relaying on, which halves its work, and the quickest nodes relay the most.
@@ -219,9 +219,7 @@ final class RelayedChunks {
     return new Changes(
         whole.reached(),
         whole.headers(),
-        Arrays.stream(wanted)
-            .mapToObj(shard -> whole.shards().get(shard - shards[0]))
-            .toList(),
+        Arrays.stream(wanted).mapToObj(shard -> whole.shards().get(shard - shards[0])).toList(),
         whole.nextStops(),
         whole.replica(),
         whole.pace(),

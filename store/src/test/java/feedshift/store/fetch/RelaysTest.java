@@ -150,7 +150,8 @@ class RelaysTest {
   @Test
   void nobodyWaitsForSeveralSlowNodes() {
     List<Replay> slow = all().subList(0, 4);
-    IntStream.range(0, 4).forEach(node -> slow.get(node).keepTime = Duration.ofMillis(15 + 9 * node));
+    IntStream.range(0, 4)
+        .forEach(node -> slow.get(node).keepTime = Duration.ofMillis(15 + 9 * node));
     startAll();
     assertThat(await(all().subList(4, ROW_NODES))).isLessThan(Duration.ofSeconds(9));
     await(slow);

@@ -1,0 +1,100 @@
+package feedshift.consensus.model;
+
+import java.util.Objects;
+
+/** A replica in the {@link RestartModel}: its disk, its machine's memory, and its process. */
+final class Machine {
+  final int seat;
+  Disk disk;
+  Memory memory;
+
+  /** The start of machine 0 that holds this process's receipt, or 0. */
+  int receiptFor;
+
+  boolean isRestarted;
+  boolean leads;
+
+  /** Whether this process stored the record that shuts a member out. */
+  boolean sawShutOut;
+
+  /** Only the model knows this. It lasts until the replica has rejoined. */
+  boolean hasLostData;
+
+  private Machine(int seat, Disk disk, Memory memory) {
+    this.seat = seat;
+    this.disk = disk;
+    this.memory = memory;
+  }
+
+  static Machine founding(int seat) {
+    Disk disk = Disk.EMPTY.withBallot(1, seat < 2);
+    Machine machine = new Machine(seat, disk, Memory.EMPTY);
+    if (seat == 0) {
+      machine.leads = true;
+      machine.memory = new Memory(1, disk, BySeat.ZEROS).withReceiptOf(1, 1).withReceiptOf(2, 2);
+    } else {
+      machine.receiptFor = 1;
+    }
+    return machine;
+  }
+
+  static Machine replacing(int seat) {
+    Machine machine = new Machine(seat, Disk.EMPTY.knowingOfReplacement(), Memory.EMPTY);
+    machine.isRestarted = true;
+    machine.hasLostData = true;
+    return machine;
+  }
+
+  Machine copy() {
+    Machine copy = new Machine(seat, disk, memory);
+    copy.receiptFor = receiptFor;
+    copy.isRestarted = isRestarted;
+    copy.leads = leads;
+    copy.sawShutOut = sawShutOut;
+    copy.hasLostData = hasLostData;
+    return copy;
+  }
+
+  void promise(Disk changed) {
+    disk = changed;
+    if (seat == 0) {
+      memory = new Memory(memory.start(), changed, memory.givers());
+    }
+  }
+
+  void restart(Disk found, Memory kept) {
+    hasLostData |= !found.equals(disk);
+    disk = found;
+    memory = kept;
+    receiptFor = 0;
+    isRestarted = true;
+    leads = false;
+    sawShutOut = false;
+  }
+
+  void enter(Disk adopted, int newStart) {
+    if (seat == 0 && memory.start() == 0) {
+      memory = new Memory(newStart, adopted, BySeat.ZEROS);
+    }
+    promise(adopted);
+    isRestarted = false;
+    hasLostData = false;
+  }
+
+  @Override
+  public boolean equals(Object any) {
+    return any instanceof Machine other
+        && disk.equals(other.disk)
+        && memory.equals(other.memory)
+        && receiptFor == other.receiptFor
+        && isRestarted == other.isRestarted
+        && leads == other.leads
+        && sawShutOut == other.sawShutOut
+        && hasLostData == other.hasLostData;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(disk, memory, receiptFor, isRestarted, leads, sawShutOut, hasLostData);
+  }
+}

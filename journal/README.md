@@ -31,7 +31,8 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | --- | --- |
 | [raft-library](raft-library.md) | MicroRaft, fitted to a log that is kept for ever |
 | [restart-rule](restart-rule.md) | a restarted replica trusts nothing on its disk |
-| [replica-states](replica-states.md) | when a replica may trust its disk, and a design for going on with two of three, which is not built |
+| [replica-states](replica-states.md) | when a replica may trust its disk |
+| [crash-beside-a-dead-machine](crash-beside-a-dead-machine.md) | a crashed replica rejoins with one peer, by a proof in its machine's memory; why the third is not shut out |
 | [lost-disks](lost-disks.md) | a log that has lost saved events refuses to go on |
 | [lineage-and-refill](lineage-and-refill.md) | data carries its identity, a short data center stops, and the other refills it |
 | [identities-at-the-leader](identities-at-the-leader.md) | a partition's leader decides what is a repeat |

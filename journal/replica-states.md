@@ -1,5 +1,7 @@
 # When a Raft replica may trust its disk
 
+Partly outdated: since 0.12.0, [a restart proof](crash-beside-a-dead-machine.md) replaces the clean stop, and covers crashes too.
+
 ## The states
 
 This covers one Raft group, and is read from `RejoinPlan` and `Rejoin`. [Lineages and refills](lineage-and-refill.md) decide above it whether a data center may serve.

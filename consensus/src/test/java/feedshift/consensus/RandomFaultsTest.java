@@ -72,6 +72,14 @@ class RandomFaultsTest {
     assertThat(group.history.size()).isGreaterThan(20);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void crashesAndOldDisksBesideADeadMemberLoseNothing(int seed) {
+    TestGroup group = run(seed, Keeping.values()[seed / 3 % 3], Faults::injectAmongCrashes);
+
+    assertThat(group.history.size()).isGreaterThan(20);
+  }
+
   private static TestGroup run(int seed) {
     return run(seed, Keeping.LOCAL);
   }
@@ -108,6 +116,7 @@ class RandomFaultsTest {
     private final SimDisk.Snapshot[] oldDisks = new SimDisk.Snapshot[3];
     private final int rottingNode;
     private int forgetful = -1;
+    private boolean keepsMemory;
 
     Faults(TestGroup group) {
       this.group = group;
@@ -164,6 +173,22 @@ class RandomFaultsTest {
           restart(node);
         }
         case 2 -> startAStoppedDiskTwice(node, (node + 1 + random.nextInt(2)) % 3);
+        default -> injectOne();
+      }
+    }
+
+    void injectAmongCrashes() {
+      keepsMemory = random.nextInt(4) > 0;
+      int node = random.nextInt(3);
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          world.kill(node);
+          runUnderLoad();
+          int second = (node + 1 + random.nextInt(2)) % 3;
+          world.kill(second);
+          restart(second);
+        }
+        case 1 -> injectAmongCleanStops();
         default -> injectOne();
       }
     }
@@ -263,7 +288,12 @@ class RandomFaultsTest {
     private void loseData(int node, Runnable loss) {
       if (rottingNode < 0 && (forgetful < 0 || forgetful == node)) {
         forgetful = node;
-        world.powerLoss(node);
+        // A disk that is swapped without a reboot meets the proof in its machine's memory.
+        if (keepsMemory) {
+          world.kill(node);
+        } else {
+          world.powerLoss(node);
+        }
         loss.run();
         restart(node);
       }

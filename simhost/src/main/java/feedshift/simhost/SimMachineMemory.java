@@ -9,13 +9,15 @@ final class SimMachineMemory implements MachineMemory {
   private final Map<String, long[]> byName = new HashMap<>();
 
   @Override
-  public void leave(String name, long[] numbers) {
-    byName.put(name, numbers.clone());
+  public Cells keep(String name, int count) {
+    long[] kept = new long[count];
+    byName.put(name, kept);
+    return numbers -> System.arraycopy(numbers, 0, kept, 0, count);
   }
 
   @Override
   public long[] take(String name) {
     long[] numbers = byName.remove(name);
-    return numbers == null ? new long[0] : numbers;
+    return numbers == null ? new long[0] : numbers.clone();
   }
 }

@@ -1,5 +1,6 @@
 package feedshift.consensus.raft;
 
+import feedshift.consensus.replica.RestartProof;
 import feedshift.consensus.group.Ballot;
 import feedshift.consensus.group.Group;
 import feedshift.consensus.replica.Delivery;
@@ -29,7 +30,9 @@ final class RaftStorage implements RaftStore {
   private final Delivery delivery;
   private final FoundEntries found;
   private final Fitness fitness;
+  private final RestartProof proof;
   private final Consumer<Runnable> afterStep;
+  private @Nullable Entry unmarked;
   private @Nullable RaftTermPersistentState unsavedTerm;
   private @Nullable Throwable failure;
 
@@ -40,6 +43,7 @@ final class RaftStorage implements RaftStore {
     delivery = state.delivery();
     found = state.found();
     fitness = state.fitness();
+    proof = state.proof();
     this.afterStep = afterStep;
   }
 
@@ -60,6 +64,8 @@ final class RaftStorage implements RaftStore {
     if (!isLeader) {
       flush();
     }
+    proof.markWritten(unmarked);
+    unmarked = null;
   }
 
   /** A new term and a vote come in one step, and share one write. */
@@ -72,6 +78,7 @@ final class RaftStorage implements RaftStore {
   public void persistLogEntries(List<LogEntry> logEntries) {
     List<Entry> entries = RaftModels.entriesOf(logEntries);
     attempt(() -> log.append(entries));
+    unmarked = entries.getLast();
     afterStep.accept(() -> entries.forEach(delivery::appended));
   }
 

@@ -1,46 +1,36 @@
 package feedshift.consensus.rejoin;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
- * The receipts that a replica has given to peers for their {@link CleanStop}s. They stay in memory,
- * because this replica's disk may go back too.
+ * The receipts that a replica has given to its peers, for their {@code RestartProof}s. They stay in
+ * memory, because this replica's disk may go back too.
  */
 public final class Receipts {
-  /** {@code claimedBy} is the first start of the peer that has asked since, or 0. */
-  private record Receipt(long number, long claimedBy) {}
+  /** {@code start} is the one that it is for, or 0 until one has claimed it. */
+  private record Receipt(long number, long start) {}
 
   private final Map<Integer, Receipt> byPeer = new HashMap<>();
 
-  /** The peers that have asked for a receipt, and have not been heard to start since. */
-  private final Set<Integer> left = new HashSet<>();
-
-  public void noteLeaving(int peer) {
-    left.add(peer);
-  }
-
-  boolean hasLeft(int peer) {
-    return left.contains(peer);
-  }
-
-  public long issueTo(int peer, RandomGenerator random) {
-    long number = random.nextLong() | 1;
-    byPeer.put(peer, new Receipt(number, 0));
-    return number;
+  /** A start keeps the receipt that it has, so a crash before this answer costs it nothing. */
+  public long issueTo(int peer, long start, RandomGenerator random) {
+    Receipt held = byPeer.get(peer);
+    if (held == null || start == 0 || held.start() != start) {
+      held = new Receipt(random.nextLong() | 1, start);
+      byPeer.put(peer, held);
+    }
+    return held.number();
   }
 
   /**
-   * The peer's receipt, or 0. Only one start of the peer ever gets it, since that start may make
-   * promises which the stopped disk lacks. A start of 0 has no use for it, and spends it too.
+   * The peer's receipt, or 0. Any other start spends it, since that one may make promises which the
+   * first one's machine does not know of.
    */
   public long claim(int peer, long start) {
-    left.remove(peer);
     Receipt held = byPeer.remove(peer);
-    if (held == null || start == 0 || (held.claimedBy() != 0 && held.claimedBy() != start)) {
+    if (held == null || start == 0 || (held.start() != 0 && held.start() != start)) {
       return 0;
     }
     byPeer.put(peer, new Receipt(held.number(), start));

@@ -65,10 +65,9 @@ sealed interface RejoinPlan {
   }
 
   /**
-   * A replica whose {@link CleanStop} a peer has proven has forgotten nothing, so that peer will
-   * do.
+   * A replica whose {@code RestartProof} a peer honours has forgotten nothing, so that peer will do.
    */
-  static RejoinPlan afterCleanStop(Answer self, int ownVote, Answer peer) {
+  static RejoinPlan withProof(Answer self, int ownVote, Answer peer) {
     Status own = self.status();
     return new Adopt(
         peer.status().last().isAfter(own.last()) ? peer : self, own.term(), ownVote, own.lineage());

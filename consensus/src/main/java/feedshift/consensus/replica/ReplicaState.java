@@ -12,7 +12,8 @@ public record ReplicaState(
     Delivery delivery,
     FoundEntries found,
     Fitness fitness,
-    RouteWatch route) {
+    RouteWatch route,
+    RestartProof proof) {
   /** Entries of a term can reach the disk before the ballot does. */
   public int term() {
     return Math.max(ballot.term(), log.last().term());

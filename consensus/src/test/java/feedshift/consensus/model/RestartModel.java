@@ -32,7 +32,7 @@ final class RestartModel {
     RECEIPT_OUTLASTS_ITS_GIVER
   }
 
-  record Limits(int terms, int entries, int crashes, boolean mayReplace) {}
+  record Limits(int terms, int entries, int crashes, boolean mayReplace, boolean hasOtherComputer) {}
 
   /** The steps to the state that was sought, if there is one, and how many states were visited. */
   record Outcome(Optional<List<String>> steps, int states) {}
@@ -199,6 +199,8 @@ final class RestartModel {
       out.accept(machine + " restarts" + on, restarted(world, machine, disk, memory));
       if (machine == 0) {
         out.accept(machine + " reboots" + on, restarted(world, machine, disk, Memory.EMPTY));
+      }
+      if (machine == 0 && limits.hasOtherComputer()) {
         World next = restarted(world, machine, disk, world.otherComputer);
         next.otherComputer = memory;
         out.accept(machine + " starts on its other computer" + on, next);

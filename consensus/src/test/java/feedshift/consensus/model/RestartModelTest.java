@@ -17,7 +17,8 @@ class RestartModelTest {
           Integer.getInteger("terms", 2),
           Integer.getInteger("entries", 2),
           Integer.getInteger("crashes", 1),
-          !Boolean.getBoolean("no.replacement"));
+          !Boolean.getBoolean("no.replacement"),
+          !Boolean.getBoolean("no.other.computer"));
 
   private static Outcome findLoss(Rule rule) {
     return new RestartModel(rule, LIMITS).find(world -> world.hasLostACommit);
@@ -48,7 +49,7 @@ class RestartModelTest {
                 && world.at(0).memory.equals(Memory.EMPTY)
                 && world.at(0).disk.equals(first.at(0).disk)
                 && world.at(2).disk.equals(first.at(2).disk);
-    RestartModel model = new RestartModel(Rule.NEVER, new Limits(1, 1, 2, false));
+    RestartModel model = new RestartModel(Rule.NEVER, new Limits(1, 1, 2, false, false));
 
     assertThat(model.find(looksUntouched.and(world -> world.written == 0)).steps()).isPresent();
     assertThat(

@@ -1,5 +1,13 @@
 package feedshift.host.disk;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
+import java.util.Set;
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 
@@ -33,16 +41,21 @@ public final class SharedMemoryFiles implements MachineMemory {
   }
 
   @Override
-  public void leave(String name, long[] numbers) {
-    ByteBuffer bytes = ByteBuffer.allocate(numbers.length * Long.BYTES);
-    bytes.asLongBuffer().put(numbers);
+  public Cells keep(String name, int count) {
     Path file = pathOf(cluster, node + "-" + name);
-    Io.run(() -> {
+    try {
       // Anyone can write to the folder, so a file that is already there is not used.
       Files.deleteIfExists(file);
-      Files.createFile(file, PrivateFiles.FILE);
-      Files.write(file, bytes.array());
-    });
+      try (FileChannel channel =
+          FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), PrivateFiles.FILE)) {
+        // If the folder is full, this write fails, where a store into the mapping would crash.
+        channel.write(ByteBuffer.allocate(count * Long.BYTES));
+        LongBuffer mapped = channel.map(MapMode.READ_WRITE, 0, count * Long.BYTES).asLongBuffer();
+        return numbers -> mapped.put(0, numbers);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

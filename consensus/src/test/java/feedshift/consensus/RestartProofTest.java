@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class CleanStopTest {
+class RestartProofTest {
   private final TestGroup group = TestGroup.formed(1);
   private final SimWorld world = group.world;
 
@@ -90,21 +90,75 @@ class CleanStopTest {
     assertThat(rejoins(1)).isFalse();
   }
 
-  /** The giver may have been replaced, and then hears nothing of the start in between. */
+  /** The giver then still honours its receipt, so only the mark can tell. */
   @Test
-  void aStartThatTheGiverMissesSpendsTheReceipt() {
-    world.kill(2);
+  void aCopyOfADiskProvesNothingAfterAStartThatTheGiverMissed() {
     group.write(10, 100);
     group.stop(1);
     SimDisk.Snapshot stopped = world.disk(1).snapshot();
 
-    world.setLoss((from, _, _) -> from == 1);
-    assertThat(rejoins(1)).isFalse();
+    world.partition(new int[] {0}, TestGroup.MEMBERS);
+    assertThat(rejoins(1)).isTrue();
+    group.write(10, 100);
     world.kill(1);
-    world.setLoss((_, _, _) -> false);
+    world.kill(2);
+    world.heal();
 
     world.disk(1).restore(stopped);
     assertThat(rejoins(1)).isFalse();
+  }
+
+  @Test
+  void aDiskFromBeforeAVoteProvesNothing() {
+    group.write(10, 100);
+    world.runFor(Duration.ofSeconds(1));
+    SimDisk.Snapshot beforeVote = world.disk(2).snapshot();
+    long term = status(2).term();
+
+    // No entry of the new term arrives, so only the ballots differ.
+    world.kill(0);
+    world.setLoss((_, _, method) -> method.equals(RaftApi.RAFT.name()) && hasVoted(2, term));
+    world.runUntil(() -> hasVoted(2, term), TestGroup.PATIENCE);
+    world.kill(2);
+    world.setLoss((_, _, _) -> false);
+
+    world.disk(2).restore(beforeVote);
+    assertThat(rejoins(2)).isFalse();
+  }
+
+  private RaftApi.Status status(int node) {
+    return ((Replica) group.members[node].log).status();
+  }
+
+  private boolean hasVoted(int node, long termBefore) {
+    return status(node).term() > termBefore;
+  }
+
+  /** The peer may have been a replacement, whose predecessor would honour the receipt for ever. */
+  @Test
+  void aReceiptIsDroppedWhenItsGiversSeatStartsAnew() {
+    world.kill(2);
+    group.write(10, 100);
+    world.setLoss((_, _, method) -> method.equals(RaftApi.RECEIPT.name()));
+    world.call(0, 1, RaftApi.SURVEY, new RaftApi.Survey(TestGroup.ID, 0, 0, false));
+    world.runFor(Duration.ofMillis(100));
+    world.kill(1);
+
+    assertThat(rejoins(1)).isFalse();
+  }
+
+  @Test
+  void aPeerThatRestartedOutOfReachGivesAnotherReceipt() {
+    group.write(10, 100);
+    world.partition(new int[] {1}, TestGroup.MEMBERS);
+    world.kill(0);
+    assertThat(rejoins(0)).isTrue();
+    world.heal();
+    world.runFor(Duration.ofSeconds(3));
+    world.kill(2);
+    world.kill(1);
+
+    assertThat(rejoins(1)).isTrue();
   }
 
   @Test
@@ -141,30 +195,31 @@ class CleanStopTest {
   }
 
   @Test
-  void aStopAsksAgainAfterARefusal() {
+  void aReplicaAsksAgainAfterARefusal() {
     world.kill(2);
     group.write(10, 100);
     group.stop(0);
-    group.adapter = CleanStopTest::refusingFirstLeave;
+    group.adapter = RestartProofTest::refusingFirstRequest;
     assertThat(rejoins(0)).isTrue();
+    world.runFor(Duration.ofSeconds(2));
     group.stop(1);
 
     assertThat(rejoins(1)).isTrue();
   }
 
   @SuppressWarnings("unchecked")
-  private static Host refusingFirstLeave(Host host) {
+  private static Host refusingFirstRequest(Host host) {
     int[] calls = {0};
     InvocationHandler forward =
         (_, method, args) -> {
-          if (method.getName().equals("serve") && args[0].equals(RaftApi.LEAVE)) {
-            var inner = (Handler<RaftApi.Leaving, RaftApi.Receipt>) args[1];
+          if (method.getName().equals("serve") && args[0].equals(RaftApi.RECEIPT)) {
+            var inner = (Handler<RaftApi.AskReceipt, RaftApi.Receipt>) args[1];
             host.serve(
-                RaftApi.LEAVE,
-                (from, leaving) ->
+                RaftApi.RECEIPT,
+                (from, asked) ->
                     calls[0]++ == 0
                         ? CompletableFuture.failedFuture(new Refused(Refused.Reason.OVERLOADED, ""))
-                        : inner.handle(from, leaving));
+                        : inner.handle(from, asked));
             return null;
           }
           return method.invoke(host, args);
@@ -186,11 +241,29 @@ class CleanStopTest {
     assertThat(rejoins(1)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoMembersCrashInTurnUnderLoadWhileTheThirdIsDead(int dead) {
+    group.write(10, 100);
+    world.kill(dead);
+    for (int step : new int[] {1, 2, 2, 1, 1}) {
+      group.write(10, 100);
+      group.leader().offer(100);
+      world.runFor(Duration.ofNanos(world.random().nextInt(2_000_000)));
+      world.kill((dead + step) % 3);
+      assertThat(rejoins((dead + step) % 3)).isTrue();
+    }
+
+    group.write(10, 100);
+    group.start(dead);
+    group.assertAllAgree();
+  }
+
   @Test
-  void aCrashProvesNothing() {
+  void aRebootProvesNothing() {
     world.kill(2);
     group.write(10, 100);
-    world.kill(1);
+    world.powerLoss(1);
 
     assertThat(rejoins(1)).isFalse();
   }

@@ -1,0 +1,146 @@
+package feedshift.consensus.replica;
+
+import feedshift.consensus.group.Ballot;
+import feedshift.consensus.group.Group;
+import feedshift.consensus.segment.Entry;
+import feedshift.consensus.segment.SegmentLog;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.MachineMemory;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The proof that a restarted replica has forgotten no promise, kept in its machine's memory. Its
+ * <b>mark</b> is the ballot and the last entry, and shows that the disk is not older than the last
+ * process here. A peer's <b>receipt</b> shows that no process elsewhere has held the seat since.
+ * See journal/crash-beside-a-dead-machine.md.
+ */
+public final class RestartProof {
+  private static final Logger LOG = LoggerFactory.getLogger(RestartProof.class);
+
+  private static final int START = 0;
+  private static final int FIRST_RECEIPT = 1;
+  private static final int LINEAGE = 3;
+  private static final int TERM = 4;
+  private static final int VOTE = 5;
+  private static final int LAST_INDEX = 6;
+  private static final int FINGERPRINT = 7;
+
+  /** A crash in the middle of a change then leaves no proof. */
+  private static final int CHECK = 8;
+
+  private final Group group;
+  private final SegmentLog log;
+  private final Ballot ballot;
+  private final long[] numbers = new long[CHECK + 1];
+  private final MachineMemory.Cells cells;
+
+  /** Takes over what the last process left. */
+  public RestartProof(Group group, SegmentLog log, Ballot ballot) {
+    this.group = group;
+    this.log = log;
+    this.ballot = ballot;
+    // Earlier releases left their receipts under this name, and those must be spent too.
+    String name = "clean-stop-" + group.id();
+    long[] left = group.host().machineMemory().take(name);
+    if (left.length == numbers.length && left[CHECK] == checkOf(left)) {
+      System.arraycopy(left, 0, numbers, 0, left.length);
+    }
+    cells = keep(name);
+    save();
+  }
+
+  /** Keeps the proof only if the disk holds all that it marks. Call before the disk is changed. */
+  public void checkDisk() {
+    if (!isOnDisk(numbers)) {
+      forget();
+    }
+  }
+
+  private boolean isOnDisk(long[] mark) {
+    long index = mark[LAST_INDEX];
+    boolean hasVote = mark[VOTE] == Ballot.NO_VOTE || mark[VOTE] == ballot.vote();
+    return mark[LINEAGE] == ballot.lineage()
+        && (ballot.term() > mark[TERM] || (ballot.term() == mark[TERM] && hasVote))
+        && index <= log.last().index()
+        && (index == 0 || mark[FINGERPRINT] != 0)
+        && mark[FINGERPRINT] == Fingerprint.of(log, index).value();
+  }
+
+  private MachineMemory.Cells keep(String name) {
+    try {
+      return group.host().machineMemory().keep(name, numbers.length);
+    } catch (UncheckedIOException e) {
+      LOG.warn("{} will need both other members at its next start: {}", group, e.getMessage());
+      return _ -> {};
+    }
+  }
+
+  /** The number that peers give their receipts to, or 0 while there is no proof. */
+  public long start() {
+    return numbers[START];
+  }
+
+  public boolean hasReceipt() {
+    return numbers[FIRST_RECEIPT] != 0 || numbers[FIRST_RECEIPT + 1] != 0;
+  }
+
+  public boolean isHonouredBy(long peersReceipt) {
+    return peersReceipt != 0
+        && (peersReceipt == numbers[FIRST_RECEIPT] || peersReceipt == numbers[FIRST_RECEIPT + 1]);
+  }
+
+  /** Marks the disk as it is, once that holds every promise of the seat. */
+  public void begin() {
+    if (start() == 0) {
+      numbers[START] = group.loop().random().nextLong() | 1;
+    }
+    mark(Fingerprint.of(log, log.last().index()));
+  }
+
+  /** Call after each change to the disk, and before anyone hears of it. */
+  public void markWritten(@Nullable Entry appended) {
+    if (appended != null) {
+      mark(Fingerprint.of(log, appended));
+    } else if (numbers[TERM] != ballot.term() || numbers[VOTE] != ballot.vote()) {
+      mark(new Fingerprint(numbers[LAST_INDEX], numbers[FINGERPRINT]));
+    }
+  }
+
+  private void mark(Fingerprint last) {
+    numbers[LINEAGE] = ballot.lineage();
+    numbers[TERM] = ballot.term();
+    numbers[VOTE] = ballot.vote();
+    numbers[LAST_INDEX] = last.index();
+    numbers[FINGERPRINT] = last.value();
+    save();
+  }
+
+  /** Holds a peer's receipt in place of its last one. With 0, it holds none. */
+  public void holdReceipt(int peer, long receipt) {
+    numbers[FIRST_RECEIPT + (peer == group.peers()[0] ? 0 : 1)] = receipt;
+    save();
+  }
+
+  /** The replica has lost entries, or gives its seat away. */
+  public void forget() {
+    Arrays.fill(numbers, 0);
+    save();
+  }
+
+  private void save() {
+    numbers[CHECK] = checkOf(numbers);
+    cells.set(numbers);
+  }
+
+  private static long checkOf(long[] numbers) {
+    long check = 0;
+    for (int at = 0; at < CHECK; at++) {
+      check = Bytes.mix(check, numbers[at]);
+    }
+    return check;
+  }
+}

@@ -22,4 +22,4 @@ The fault run's gap after the cut was 3 s, which was never reproduced, so this i
 
 ## Test
 
-`CleanStopTest` has `aStopAsksAgainAfterARefusal`, `aStopBeforeTheReplicaHasRejoinedKeepsItsReceipt` and `eitherPeerMayDieAfterTheStop`. The scripts are `faults/replicas/clean_stop_just_after_a_cut_gets_no_receipt.py` and `faults/replicas/second_clean_stop_beside_a_dead_node_stops_a_side.py`.
+`RestartProofTest` has `aReplicaAsksAgainAfterARefusal`, `aStopBeforeTheReplicaHasRejoinedKeepsItsReceipt` and `eitherPeerMayDieAfterTheStop`. The scripts are `faults/replicas/clean_stop_just_after_a_cut_gets_no_receipt.py` and `faults/replicas/second_clean_stop_beside_a_dead_node_stops_a_side.py`.

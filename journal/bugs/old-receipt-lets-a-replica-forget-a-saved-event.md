@@ -20,4 +20,4 @@ The cost is the intended one: a replica that has lost entries waits for both pee
 
 ## Test
 
-`CleanStopTest.aReceiptEndsWhenTheReplicaDropsADamagedTail` and `faults/replicas/old_receipt_lets_a_replica_forget_a_saved_event.py`.
+`RestartProofTest.aReceiptEndsWhenTheReplicaDropsADamagedTail` and `faults/replicas/old_receipt_lets_a_replica_forget_a_saved_event.py`.

@@ -36,5 +36,5 @@ No fix is possible while they and their gateway reach no node that knows. They t
 
 ## Test
 
-`CleanStopTest.aStartThatTheGiverMissesSpendsTheReceipt`, `faults/replicas/replaced_machine_forms_a_second_majority.py` and `faults/replicas/replaced_machine_honours_an_old_receipt.py`.
+`RestartProofTest.aCopyOfADiskProvesNothingAfterAStartThatTheGiverMissed`, `faults/replicas/replaced_machine_forms_a_second_majority.py` and `faults/replicas/replaced_machine_honours_an_old_receipt.py`.
 `LeftBehindTest.twoReplacedMachinesStopWithoutControlAndGiveTheirWritesBack` has the two machines.

@@ -44,6 +44,13 @@ class PlantedBugsTest {
     }
   }
 
+  static final class OldDiskBesideADeadMember implements Runnable {
+    @Override
+    public void run() {
+      new RecoveryScenariosTest().aCrashBesideADeadMemberCostsSecondsUnlessTheDiskIsOld();
+    }
+  }
+
   static final class PagesBesideLikes implements Runnable {
     @Override
     public void run() {
@@ -93,6 +100,13 @@ class PlantedBugsTest {
   void aHotSetsOwnCheckFindsThatToo() {
     assertThatThrownBy(() -> Plant.HOT_SET_SKIPS_NEWEST_CUTS.run(PagesBesideLikes.class))
         .hasMessageContaining("but a store has");
+  }
+
+  /** The entries are gone, and control stops the data center if it has seen them. */
+  @Test
+  void aRestartProofThatIgnoresTheDisk() {
+    assertThatThrownBy(() -> Plant.PROOF_IGNORES_THE_DISK.run(OldDiskBesideADeadMember.class))
+        .hasMessageFindingMatch("surviving events|not ready: .east-log");
   }
 
   @Test

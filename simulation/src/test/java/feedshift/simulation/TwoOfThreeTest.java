@@ -39,14 +39,15 @@ class TwoOfThreeTest {
   }
 
   @Test
-  void afterACrashEvery503NamesTheCommandThatEndsTheWait() {
+  void afterARebootEvery503NamesTheCommandThatEndsTheWait() {
     Scenario.play(
         1,
         HEAP,
         s ->
             s.clients.excusing(() -> {
               int[] nodes = s.east(Role.LOG);
-              s.cluster.kill(nodes[0], nodes[1]);
+              s.cluster.kill(nodes[0]);
+              s.world.powerLoss(nodes[1]);
               s.cluster.start(nodes[1]);
               s.runMillis(10_000);
 

@@ -1,12 +1,12 @@
 package feedshift.consensus.raft;
 
-import feedshift.consensus.replica.RestartProof;
 import feedshift.consensus.group.Ballot;
 import feedshift.consensus.group.Group;
 import feedshift.consensus.replica.Delivery;
 import feedshift.consensus.replica.Fitness;
 import feedshift.consensus.replica.FoundEntries;
 import feedshift.consensus.replica.ReplicaState;
+import feedshift.consensus.replica.RestartProof;
 import feedshift.consensus.segment.Entry;
 import feedshift.consensus.segment.SegmentLog;
 import io.microraft.model.log.LogEntry;

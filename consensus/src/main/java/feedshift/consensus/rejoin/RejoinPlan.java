@@ -65,7 +65,8 @@ sealed interface RejoinPlan {
   }
 
   /**
-   * A replica whose {@code RestartProof} a peer honours has forgotten nothing, so that peer will do.
+   * A replica whose {@code RestartProof} a peer honours has forgotten nothing, so that peer will
+   * do.
    */
   static RejoinPlan withProof(Answer self, int ownVote, Answer peer) {
     Status own = self.status();

@@ -14,8 +14,8 @@ import java.util.function.Predicate;
  *
  * <p>A vote, an append with its commit, and a survey are each one step, so a machine that is dead
  * or cut off is one that takes no steps. Machines 0 to 2 hold the seats, and machine 3 can replace
- * machine 1, which keeps running. Machine 0 has a backup, and a second computer to start on.
- * Only its memory is followed. The other disks never go back, so they may pass any check of it.
+ * machine 1, which keeps running. Machine 0 has a backup, and a second computer to start on. Only
+ * its memory is followed. The other disks never go back, so they may pass any check of it.
  */
 final class RestartModel {
   /** When one peer's answer is enough for a restarted replica. */
@@ -32,7 +32,8 @@ final class RestartModel {
     RECEIPT_OUTLASTS_ITS_GIVER
   }
 
-  record Limits(int terms, int entries, int crashes, boolean mayReplace, boolean hasOtherComputer) {}
+  record Limits(
+      int terms, int entries, int crashes, boolean mayReplace, boolean hasOtherComputer) {}
 
   /** The steps to the state that was sought, if there is one, and how many states were visited. */
   record Outcome(Optional<List<String>> steps, int states) {}

@@ -52,8 +52,7 @@ class RestartModelTest {
     RestartModel model = new RestartModel(Rule.NEVER, new Limits(1, 1, 2, false, false));
 
     assertThat(model.find(looksUntouched.and(world -> world.written == 0)).steps()).isPresent();
-    assertThat(
-            model.find(looksUntouched.and(world -> !world.committed.equals(Log.EMPTY))).steps())
+    assertThat(model.find(looksUntouched.and(world -> !world.committed.equals(Log.EMPTY))).steps())
         .isPresent();
   }
 }

@@ -195,7 +195,7 @@ final class RestartModel {
       disks.add(world.backup);
     }
     for (Disk disk : disks) {
-      String on = disk == disks.getFirst() ? "" : " on its backup";
+      String on = disk.equals(disks.getFirst()) ? "" : " on its backup";
       Memory memory = world.at(machine).memory;
       out.accept(machine + " restarts" + on, restarted(world, machine, disk, memory));
       if (machine == 0) {

@@ -50,7 +50,7 @@ public final class SharedMemoryFiles implements MachineMemory {
           FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), PrivateFiles.FILE)) {
         // If the folder is full, this write fails, where a store into the mapping would crash.
         channel.write(ByteBuffer.allocate(count * Long.BYTES));
-        LongBuffer mapped = channel.map(MapMode.READ_WRITE, 0, count * Long.BYTES).asLongBuffer();
+        LongBuffer mapped = channel.map(MapMode.READ_WRITE, 0, channel.size()).asLongBuffer();
         return numbers -> mapped.put(0, numbers);
       }
     } catch (IOException e) {

@@ -1,16 +1,24 @@
 package feedshift.host.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import feedshift.core.config.PrivateFiles;
 import feedshift.runtime.MachineMemory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.UUID;
 
 /** Keeps each name's numbers in a file of {@code /dev/shm}, which Linux holds in memory. */
@@ -33,16 +41,21 @@ public final class SharedMemoryFiles implements MachineMemory {
   }
 
   @Override
-  public void leave(String name, long[] numbers) {
-    ByteBuffer bytes = ByteBuffer.allocate(numbers.length * Long.BYTES);
-    bytes.asLongBuffer().put(numbers);
+  public Cells keep(String name, int count) {
     Path file = pathOf(cluster, node + "-" + name);
-    Io.run(() -> {
+    try {
       // Anyone can write to the folder, so a file that is already there is not used.
       Files.deleteIfExists(file);
-      Files.createFile(file, PrivateFiles.FILE);
-      Files.write(file, bytes.array());
-    });
+      try (FileChannel channel =
+          FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), PrivateFiles.FILE)) {
+        // If the folder is full, this write fails, where a store into the mapping would crash.
+        channel.write(ByteBuffer.allocate(count * Long.BYTES));
+        LongBuffer mapped = channel.map(MapMode.READ_WRITE, 0, channel.size()).asLongBuffer();
+        return numbers -> mapped.put(0, numbers);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -4,8 +4,10 @@ import static feedshift.core.config.Dc.EAST;
 import static feedshift.simulation.Scenario.CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.LogApi;
 import feedshift.core.api.ShipApi;
 import feedshift.core.config.Role;
+import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -139,7 +141,7 @@ class TrailingCopyTest {
             trial.world.setLoss((_, _, method) -> method.equals(ShipApi.LEND.name()));
             yield () -> trial.world.setLoss((_, _, _) -> false);
           }
-          case STARVED -> Stall.STARVED.begin(trial.world, third);
+          case STARVED -> starve(trial.world, third);
           case DEAD -> {
             trial.cluster.kill(third);
             yield () -> trial.cluster.start(third);
@@ -151,6 +153,18 @@ class TrailingCopyTest {
         .extracting(JsonNode::asString)
         .containsExactly(trial.cluster.name(third));
     return mend;
+  }
+
+  /** So small a copy often ends in time even so. The log therefore soon stops answering it. */
+  private static Runnable starve(SimWorld world, int node) {
+    Runnable feed = Stall.STARVED.begin(world, node);
+    long cutOffAt = world.nanoTime() + Duration.ofSeconds(2).toNanos();
+    world.setLoss((from, _, method) ->
+        from == node && method.equals(LogApi.CHANGES.name()) && world.nanoTime() > cutOffAt);
+    return () -> {
+      feed.run();
+      world.setLoss((_, _, _) -> false);
+    };
   }
 
   private static void strike(Trial trial, Event event) {

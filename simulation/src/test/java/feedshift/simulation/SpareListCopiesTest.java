@@ -66,6 +66,21 @@ class SpareListCopiesTest {
     assertThat(reads).hasSizeGreaterThan(100).allMatch(took -> took.toMillis() < 15);
   }
 
+  /** A gateway weighs each bulk write by some of its users' counters. */
+  @Test
+  void noBulkWriteWaitsForAListNodeThatTrails() {
+    post(AUTHORS);
+    for (int log : cluster.nodes(EAST, Role.LOG)) {
+      world.setDelay(log, lists[0], Duration.ofMillis(350), Duration.ZERO);
+    }
+    for (int batch = 0; batch < 8; batch++) {
+      long start = world.nanoTime();
+      app.save(EAST, App.each(batch * 300L, 300, id -> app.follow(id, id, Scenario.CROWD + id)));
+      assertThat(Duration.ofNanos(world.nanoTime() - start)).isLessThan(Duration.ofMillis(50));
+      world.runFor(Duration.ofMillis(250));
+    }
+  }
+
   @Test
   void aMoveAndItsRollbackEndWithoutOneListNodeAndFailNoRead() {
     post(AUTHORS);

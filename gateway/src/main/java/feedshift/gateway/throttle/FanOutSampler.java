@@ -2,6 +2,7 @@ package feedshift.gateway.throttle;
 
 import feedshift.core.api.Cut;
 import feedshift.core.api.FlowApi.Load;
+import feedshift.core.api.PromptReads;
 import feedshift.core.api.StoreApi;
 import feedshift.core.config.Layout;
 import feedshift.core.event.Counters;
@@ -15,6 +16,7 @@ import feedshift.gateway.routing.StoreRoutes;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
 import feedshift.runtime.SecretHash;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -116,12 +118,11 @@ final class FanOutSampler {
     turn++;
     byRoute.forEach((route, samples) -> {
       long[] users = samples.stream().mapToLong(Sample::user).toArray();
-      loop.call(
-          replicaOf(known.get(route)),
-          StoreApi.GATHER,
+      gather(
+          replicasOf(known.get(route)),
+          0,
           new StoreApi.GatherQuery(
               cut.number(), cut.epochs(), new long[0], false, users, new long[0]),
-          TIMEOUT,
           gathered -> {
             for (int i = 0; i < users.length; i++) {
               Sample sample = samples.get(i);
@@ -134,9 +135,32 @@ final class FanOutSampler {
             }
             ended.run();
           },
-          _ -> ended.run());
+          ended);
     });
     ended.run();
+  }
+
+  /** A copy that trails would hold the write up, so only the last one may wait for the cut. */
+  private void gather(
+      int[] replicas,
+      int index,
+      StoreApi.GatherQuery query,
+      Consumer<StoreApi.Gathered> onAnswer,
+      Runnable onFailure) {
+    boolean isLast = index == replicas.length - 1;
+    loop.call(
+        replicas[index],
+        isLast ? StoreApi.GATHER : PromptReads.of(StoreApi.GATHER),
+        query,
+        TIMEOUT,
+        onAnswer,
+        refusal -> {
+          if (isLast || refusal.reason() != Refused.Reason.NOT_READY) {
+            onFailure.run();
+          } else {
+            gather(replicas, index + 1, query, onAnswer, onFailure);
+          }
+        });
   }
 
   /** A new kind starts slowly, so the samples' noise must not make one. Only a jump does. */
@@ -154,13 +178,17 @@ final class FanOutSampler {
     return kind;
   }
 
-  private int replicaOf(Route route) {
+  private int[] replicasOf(Route route) {
     int[] live =
         IntStream.range(0, route.nodes().length)
             .filter(i -> (route.live() >> i & 1) != 0)
             .map(i -> route.nodes()[i])
             .toArray();
-    return live.length == 0 ? route.nodes()[0] : live[Math.floorMod(turn, live.length)];
+    return live.length == 0
+        ? new int[] {route.nodes()[0]}
+        : IntStream.range(0, live.length)
+            .map(i -> live[Math.floorMod(turn + i, live.length)])
+            .toArray();
   }
 
   private static List<Sample> samplesOf(EventBatch batch) {

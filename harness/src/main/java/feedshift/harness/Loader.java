@@ -57,8 +57,10 @@ final class Loader {
       int connections =
           Math.min(wanted, Math.max(1, CONNECTIONS_PER_CORE * Rig.CORES / shares.size()));
       AtomicLong nextBatch = new AtomicLong(share.rank());
+      // One client sees all open requests, so they do not pile up at a gateway whose window is full.
+      Client client = rig.newClient(share.dc());
       for (int i = 0; i < connections; i++) {
-        senders.add(() -> sendBatches(share, nextBatch, total));
+        senders.add(() -> sendBatches(client, share, nextBatch, total));
       }
     }
     Threads.runAll(senders);
@@ -72,8 +74,7 @@ final class Loader {
         .sum();
   }
 
-  private void sendBatches(Share share, AtomicLong nextBatch, long total) {
-    Client client = rig.newClient(share.dc());
+  private void sendBatches(Client client, Share share, AtomicLong nextBatch, long total) {
     EventWriter writer = new EventWriter(workload);
     long start;
     while ((start = from + nextBatch.getAndAdd(share.count()) * BATCH_EVENTS) < to) {

@@ -62,12 +62,14 @@ final class LeaderSyncs {
   private void runBeside(PendingSync sync) {
     stage = Stage.RUNNING;
     startedMillis = group.millis();
+    long t0 = System.nanoTime();
     group
         .host()
         .syncers()
         .execute(() -> {
           long nanos = sync.run();
-          group.loop().execute(() -> runStep.accept(() -> ended(nanos)));
+          feedshift.runtime.Trial.add("leaderSync", nanos / 1000);
+          group.loop().execute(() -> { feedshift.runtime.Trial.since("leaderSyncWhole", t0); runStep.accept(() -> ended(nanos)); });
         });
   }
 

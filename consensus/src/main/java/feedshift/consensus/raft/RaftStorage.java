@@ -55,6 +55,7 @@ final class RaftStorage implements RaftStore {
       unsavedTerm = null;
       long start = group.millis();
       ballot.replaceDurably(term.getTerm(), RaftModels.nodeOf(term.getVotedFor(), Ballot.NO_VOTE));
+      feedshift.runtime.Trial.add("ballotMs", group.millis() - start);
       elections.ballotSaved(term.getTerm(), term.getVotedFor() != null, group.millis() - start);
     }
     if (!isLeader) {
@@ -71,7 +72,9 @@ final class RaftStorage implements RaftStore {
   @Override
   public void persistLogEntries(List<LogEntry> logEntries) {
     List<Entry> entries = RaftModels.entriesOf(logEntries);
+    long t0 = System.nanoTime();
     attempt(() -> log.append(entries));
+    feedshift.runtime.Trial.since("segmentAppend", t0);
     afterStep.accept(() -> entries.forEach(delivery::appended));
   }
 
@@ -86,7 +89,9 @@ final class RaftStorage implements RaftStore {
   @Override
   public void flush() {
     if (!log.isSynced()) {
+      long t0 = System.nanoTime();
       attempt(() -> fitness.timeSync(log::sync));
+      feedshift.runtime.Trial.since("followerSync", t0);
     }
   }
 

@@ -81,7 +81,7 @@ public final class FlowApi {
   public static final long LIVE_WINDOW_MILLIS = 800;
 
   /** The weight of 5,000 posts or 125,000 likes. */
-  private static final long PEAK_WEIGHT_PER_NODE = 500_000_000;
+  private static final long PEAK_WEIGHT_PER_NODE = 833_000_000L;
 
   /**
    * The weight of a second of a side's own live writes that is ordinary for its size. It is about

@@ -41,7 +41,7 @@ public final class Window {
 
   private final long leastWeight;
   private final long transitMillis;
-  private final double memoryMillis;
+  private final double baseMemory;
   private final ArrayDeque<Saved> unapplied = new ArrayDeque<>();
   private final long[] debts = new long[KINDS];
   private final double[] mix = new double[KINDS];
@@ -62,7 +62,7 @@ public final class Window {
   public Window(long leastWeight, long transitMillis, long slackMillis) {
     this.leastWeight = leastWeight;
     this.transitMillis = transitMillis;
-    memoryMillis = MEMORY_MILLIS + MEMORY_SLACKS * slackMillis;
+    baseMemory = MEMORY_MILLIS + MEMORY_SLACKS * slackMillis;
   }
 
   /** Pieces of work are of one kind if their events' mean weights are within a doubling. */
@@ -73,7 +73,7 @@ public final class Window {
 
   /** Whether more may be sent. An empty window always takes one piece, so that none starves. */
   public boolean hasRoom(int kind) {
-    return debt == 0 || (lag <= limit && debt < weightOf(1) && debts[kind] < size(kind));
+    return debt == 0 || (lag <= limit * feedshift.runtime.Trial.get("soft", 100) / 100 && debt < weightOf(1) && debts[kind] < size(kind));
   }
 
   public boolean isEmpty() {
@@ -117,6 +117,7 @@ public final class Window {
     if (!isNextApplied(now)) {
       return;
     }
+    double memoryMillis = baseMemory * feedshift.runtime.Trial.get("mem", 1);
     long busySince = Math.max(appliedAt, unapplied.getFirst().inCutAt);
     long millis = Math.max(RESOLUTION_MILLIS, now - busySince);
     double kept = StrictMath.exp(-millis / memoryMillis);
@@ -146,7 +147,7 @@ public final class Window {
   }
 
   private long weightOf(double part) {
-    return Math.max(leastWeight, lag > limit ? 0 : (long) (part * speed * limit));
+    return Math.max(leastWeight, lag > limit * feedshift.runtime.Trial.get("soft", 100) / 100 ? 0 : (long) (part * speed * limit));
   }
 
   private boolean isNextApplied(long now) {

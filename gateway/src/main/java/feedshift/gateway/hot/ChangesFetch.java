@@ -107,6 +107,7 @@ final class ChangesFetch {
 
   private void goOn(int partition, Place reached) {
     Place end = Place.of(to.positions(), partition);
+    if (partition == 0 && !reached.equals(end)) feedshift.runtime.Trial.add("hotFetch", to.number() - from.number());
     if (reached.equals(end)) {
       openPartitions--;
     } else {

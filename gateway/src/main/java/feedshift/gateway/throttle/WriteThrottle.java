@@ -131,12 +131,13 @@ public final class WriteThrottle {
     if (batch.isBulk()) {
       bulkBusyAt = now;
       weightPerByte = (double) batch.assumedNanos() / batch.bytes();
+      long t0 = System.nanoTime();
       Runnable begin =
           () ->
               fanOut.weigh(
                   batch,
-                  weights ->
-                      new BulkWrite(caller, new Slicer(batch, weights), request, now).next());
+                  weights -> { feedshift.runtime.Trial.since("weigh", t0);
+                      new BulkWrite(caller, new Slicer(batch, weights), request, now).next(); });
       if (bulk.window.isEmpty()) {
         awaitingPace.add(begin);
         poll(true);
@@ -228,6 +229,7 @@ public final class WriteThrottle {
 
   private void paceBulk(BulkPace pace) {
     bulk.window.heard(pace.lagMillis(), pace.windowMillis(), now());
+    feedshift.runtime.Trial.add("paceLag", pace.lagMillis()); feedshift.runtime.Trial.add("overLimit", pace.lagMillis() > pace.windowMillis() ? 100 : 0); feedshift.runtime.Trial.add("held", bulk.isHeld() ? 100 : 0); feedshift.runtime.Trial.add("bytesFull", bulkBytesInFlight >= MOST_BYTES_IN_FLIGHT ? 100 : 0);
     double rate = Double.POSITIVE_INFINITY;
     if (pace.share() < 1) {
       double stores = Math.min(storesSpeed, FlowApi.PEAKS_IN_A_CATCH_UP * peakRate);
@@ -284,9 +286,12 @@ public final class WriteThrottle {
       // Slices of duplicates double, so a request that is sent again soon gets further.
       Slicer.Slice slice = slicer.next(Math.max(most, repeated), bulk.allowedIn(LONGEST_RUN));
       bulkBytesInFlight += slice.bytes();
+      long t0 = System.nanoTime();
+      feedshift.runtime.Trial.add("sliceEvents", slice.events());
       request.save(
           slice.parts(),
           saved -> {
+            feedshift.runtime.Trial.since("slice", t0);
             bulkBytesInFlight -= slice.bytes();
             repeated = saved == 0 ? repeated + slice.weight() : 0;
             bulk.settled(

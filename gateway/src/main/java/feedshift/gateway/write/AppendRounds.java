@@ -58,6 +58,7 @@ final class AppendRounds implements Executor {
       long gap =
           Math.clamp(
               appends * GAP_PER_APPEND.toNanos(), LEAST_GAP.toNanos(), LONGEST_GAP.toNanos());
+      gap = gap * feedshift.runtime.Trial.get("round", 100) / 100;
       timer = loop.schedule(Duration.ofNanos(gap), this::leave);
     } else if (staysPlanned()) {
       loop.execute(this::leave);

@@ -67,6 +67,10 @@ final class WriteTimes {
   /** Ends the write, and gives its {@link ServerTiming}. */
   @Nullable String finish() {
     set(Stage.ANSWER, host.nanoTime() - last);
+    long all = 0;
+    for (long n : nanos) all += n;
+    feedshift.runtime.Trial.add("ack", all / 1000);
+    for (Stage st : STAGES) if (st.ordinal() <= 6) feedshift.runtime.Trial.add("w" + st.name(), nanos[st.ordinal()] / 1000);
     return ServerTiming.of(STAGES, nanos, host.collectorPauseMillis() - pausedAtStart);
   }
 

@@ -178,6 +178,7 @@ public final class PullWindow {
       if (bytes > 0) {
         long now = host.nanoTime();
         deliveredBytes += bytes;
+        feedshift.runtime.Trial.add("pullBytes", bytes); feedshift.runtime.Trial.since("pull", askedAt); feedshift.runtime.Trial.add("pullWindow", maxBytes); feedshift.runtime.Trial.add("pullLeft", pulled.end() - pulled.from() - pulled.count());
         size.learn(
             new WindowSize.Sample(
                 now - askedAt,

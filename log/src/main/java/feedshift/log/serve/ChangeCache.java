@@ -20,12 +20,19 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeCache {
   private static final int ARRAY_OVERHEAD = 24;
 
+  /** Deriving so much again costs more than the further call for the rest of a range. */
+  static final int LEAST_PART_BYTES = 256 << 10;
+
   /**
    * A range of one partition, the shards that its changes are grouped by, and their view if they
    * have one.
    */
   record Range(
-      int partition, Place from, Place to, Sharding sharding, ViewApi.@Nullable Edition view) {}
+      int partition, Place from, Place to, Sharding sharding, ViewApi.@Nullable Edition view) {
+    Range start() {
+      return new Range(partition, from, from, sharding, view);
+    }
+  }
 
   /** The changes from a range's start to {@code reached}. */
   record Derived(Place reached, ChangeSet changes, LogApi.Ends ends) {}
@@ -33,10 +40,28 @@ public final class ChangeCache {
   private final long maxBytes;
   private final Map<Range, CompletableFuture<Derived>> running = new HashMap<>();
   private final LinkedHashMap<Range, Derived> byLastUse = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** By their starts, the first of those that are large enough to serve as a part of a range. */
+  private final Map<Range, Derived> parts = new HashMap<>();
+
   private long bytes;
 
   public ChangeCache(long maxBytes) {
     this.maxBytes = maxBytes;
+  }
+
+  /**
+   * As {@link #get}, but it may give only a first part. A node that trails an import asks for many
+   * cuts at once, and so gets the changes that the others had for each of them.
+   */
+  CompletableFuture<Derived> getFirstPart(Range range, Executor threads, Supplier<Derived> derive) {
+    synchronized (this) {
+      Derived part = parts.get(range.start());
+      if (part != null && range.to().holds(part.reached()) && !byLastUse.containsKey(range)) {
+        return CompletableFuture.completedFuture(part);
+      }
+    }
+    return get(range, threads, derive);
   }
 
   /** The range's changes. They are derived on {@code threads}, unless another caller was first. */
@@ -70,9 +95,15 @@ public final class ChangeCache {
     if (derived != null) {
       byLastUse.put(range, derived);
       bytes += weight(derived);
+      if (weight(derived) >= Math.min(LEAST_PART_BYTES, maxBytes / 16)
+          && !derived.reached().equals(range.from())) {
+        parts.putIfAbsent(range.start(), derived);
+      }
     }
     while (bytes > maxBytes) {
-      bytes -= weight(byLastUse.pollFirstEntry().getValue());
+      Map.Entry<Range, Derived> oldest = byLastUse.pollFirstEntry();
+      parts.remove(oldest.getKey().start(), oldest.getValue());
+      bytes -= weight(oldest.getValue());
     }
   }
 

@@ -526,7 +526,21 @@ public final class ApplyBatch {
     return host.nanoTime() - waitsSince < DISK_PATIENCE_NANOS;
   }
 
+  private long t0 = System.nanoTime();
+  private final long t00 = System.nanoTime();
+
   private void endStage(String done) {
+    if (!manner.isReplay()) {
+      t0 = feedshift.runtime.Trial.since("s_" + done.substring(0, 5), t0);
+      if (done.startsWith("built")) {
+        feedshift.runtime.Trial.since("step", t00);
+        feedshift.runtime.Trial.add("stepEvents", Arrays.stream(reached).sum() - Arrays.stream(from).sum());
+        feedshift.runtime.Trial.add("stepShort", Arrays.equals(reached, target.positions()) ? 0 : 100);
+        feedshift.runtime.Trial.add("stepPrepared", prepared != null ? 100 : 0);
+        feedshift.runtime.Trial.add("stepShards", copies.size());
+        feedshift.runtime.Trial.add("stepChunks", chunks);
+      }
+    }
     if (manner.isReplay()) {
       long now = host.nanoTime();
       CpuTimes times = host.cpuTimes();
@@ -558,6 +572,9 @@ public final class ApplyBatch {
       return;
     }
     IntStream.range(0, copies.size()).forEach(unbuilt::add);
+    if (!manner.isReplay() && feedshift.runtime.Trial.get("early", 0) > 0) {
+ unbuilt.sort(Comparator.comparingLong(index -> -copies.get(index).buildNanos));
+ }
     if (manner.isReplay()) {
       unbuilt.sort(Comparator.comparingLong(index -> -spool.of(index).bytes()));
     }
@@ -575,7 +592,7 @@ public final class ApplyBatch {
     } else {
       collectPosts();
     }
-    if (manner.isReplay()) {
+    if (manner.isReplay() || (isSorting && feedshift.runtime.Trial.get("early", 0) > 0)) {
       buildMore();
     }
     if (presorter != null && isSorting && unbuilt.stream().allMatch(this::waitsForPosts)) {
@@ -707,6 +724,7 @@ public final class ApplyBatch {
             // A list node's next copy needs the memory that this frees.
             copy.store.forgetBefore(copy.oldestStoreVersion());
           } else {
+            feedshift.runtime.Trial.since(node.holdsFeeds(copy.shard) ? "feedBuild" : "contentBuild", began);
             copy.buildNanos = (3 * copy.buildNanos + host.nanoTime() - began) / 4;
           }
           copy.measure(host.nanoTime(), manner.isReplay());

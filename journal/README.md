@@ -40,6 +40,8 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [old-identities](old-identities.md) | filters only for recent identities, and the rest filed by event time |
 | [archive](archive.md) | each replica archives its own segments, and only its own threads wait |
 | [acks](acks.md) | appends are pipelined, and a leader on a starved machine hands over |
+| [hand-overs](hand-overs.md) | leaving starved hosts helps, but leaders must not gather, and a slow successor is not awaited |
+| [repeated-appends](repeated-appends.md) | a key in the entry lets a new leader count what a lost answer had saved |
 | [syncs-beside-the-leader](syncs-beside-the-leader.md) | a leader syncs on another thread, and a commit still waits for its disk |
 | [transfers](transfers.md) | large answers are judged by their progress, and the mirror sizes its window |
 | [erasure](erasure.md) | texts are erased in place, in passes that read everything, and archive objects keep their keys |
@@ -203,6 +205,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [runs/five-hundred-machines](runs/five-hundred-machines.md) | three fifths of the full scale on one-core machines, and why its pages, writes and move missed |
 | [runs/faults-of-0.9.0](runs/faults-of-0.9.0.md) | fault runs on the way to 0.9.0 |
 | [runs/relays-derive-beside-0.8.0](runs/relays-derive-beside-0.8.0.md) | new row nodes beside 0.8.0's |
+| [runs/the-write-path-at-full-scale](runs/the-write-path-at-full-scale.md) | what holds a load, an acknowledgement, and twice the peak |
 | [runs/what-a-log-machine-spends](runs/what-a-log-machine-spends.md) | what syncs, packets and merges cost a log machine |
 | [runs/the-stall-after-an-eviction](runs/the-stall-after-an-eviction.md) | two wrong guesses, and what load machines add |
 | [runs/full-run-of-0.8.0](runs/full-run-of-0.8.0.md) | 0.8.0 at full scale, with a partition and a repair |

@@ -1,6 +1,6 @@
 # Where an acknowledgement's time goes
 
-Current, except that the leader now [syncs beside its loop](syncs-beside-the-leader.md).
+Current, except that the leader now [syncs beside its loop](syncs-beside-the-leader.md), a [repeated append](repeated-appends.md) no longer gets 503, and [hand-overs](hand-overs.md) have more rules. [A later run](runs/the-write-path-at-full-scale.md#what-an-acknowledgement-waits-for) timed each stage with eleven partitions.
 
 At full scale on separate machines, release 0.6.1's acks had a median of 28 to 63 ms and a p99 of 109 to 142. A round trip takes 1.5 ms there, and a sync under 1.
 Two causes explain most of that. **Waits for earlier appends** made a write take about six round trips where it needs two. And **the most starved log leader sets the time of nearly every write,**

@@ -370,6 +370,7 @@ Scripts: `faults/replicas`.
 - [A bad sector across the commit point was never mended](bad-sector-across-the-commit-point-is-never-mended.md)
 - [A bad sector in a Raft log's newest file ended the node](bad-sector-in-the-newest-log-file.md)
 - [A brief read error at a start kept a side down](brief-read-error-at-a-start-keeps-a-side-down.md)
+- [A hand-over refused writes](hand-over-refuses-writes.md)
 - [A clean stop left no receipt that could be used](clean-stop-leaves-no-receipt.md)
 - [A damaged last entry was never repaired](damaged-last-entry-is-never-repaired.md)
 - [A disk that hung kept a node from hearing that seats had moved](hung-disk-hides-the-moves-of-seats.md)

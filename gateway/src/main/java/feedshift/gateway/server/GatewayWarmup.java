@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Made-up reads find only empty feeds. So beside a busy gateway it also repeats that one's
  * reads, as many as it has lately served, and goes on while its own hot set fills.
+ *
+ * <p>After an outage of the whole data center it is brief, and borrows nothing. Otherwise the first
+ * gateway to be ready would get all reads, and the others would go on rehearsing beside it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // the time limit ends a rehearsal whose socket fails
 final class GatewayWarmup {
@@ -71,6 +74,7 @@ final class GatewayWarmup {
   private static final int CONNECTIONS = 8;
   private static final Duration LONGEST = Duration.ofSeconds(10);
   private static final Duration LONGEST_BESIDE_A_BUSY_ONE = Duration.ofSeconds(30);
+  private static final Duration LONGEST_AFTER_AN_OUTAGE = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final GatewayNode node;
@@ -81,6 +85,7 @@ final class GatewayWarmup {
   private final List<NioSocketChannel> channels = new ArrayList<>();
   private int calls;
   private int idleCallers;
+  private boolean followsAnOutage;
 
   private GatewayWarmup(GatewayNode node, NettyLoop loop, List<HttpConnections> servers) {
     this.node = node;
@@ -103,10 +108,14 @@ final class GatewayWarmup {
 
   private void awaitCluster() {
     if (node.whyNotServing() != null) {
+      followsAnOutage |= node.lacksAShard() && node.safeCut().events() > 0;
       loop.schedule(POLL, this::awaitCluster);
       return;
     }
-    loop.schedule(LONGEST, this::endUnlessSpared);
+    if (followsAnOutage) {
+      borrowed.close();
+    }
+    loop.schedule(followsAnOutage ? LONGEST_AFTER_AN_OUTAGE : LONGEST, this::endUnlessSpared);
     loop.schedule(LONGEST_BESIDE_A_BUSY_ONE, this::end);
     try (ServerSocketChannel listener = ServerSocketChannel.open()) {
       listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway on a loopback port, in front of a {@link FakeCluster}. */
@@ -26,7 +27,7 @@ final class ServedGateway implements AutoCloseable {
   private final List<RealHost> hosts = new ArrayList<>();
 
   ServedGateway(Path folder, HttpLimits limits) throws IOException, InterruptedException {
-    this(folder, limits, null, false, List.of());
+    this(folder, limits, null, false, List.of(), _ -> {});
   }
 
   /** It is ready only after its {@link GatewayWarmup}, as in a real node. */
@@ -38,13 +39,20 @@ final class ServedGateway implements AutoCloseable {
   /** The same beside another gateway, which has lately served these reads. */
   static ServedGateway rehearsed(Path folder, HttpLimits limits, List<String> lent)
       throws IOException, InterruptedException {
-    return new ServedGateway(folder, limits, null, true, lent);
+    return rehearsed(folder, limits, lent, _ -> {});
+  }
+
+  /** The same with a cluster that is prepared before the gateway starts. */
+  static ServedGateway rehearsed(
+      Path folder, HttpLimits limits, List<String> lent, Consumer<FakeCluster> prepare)
+      throws IOException, InterruptedException {
+    return new ServedGateway(folder, limits, null, true, lent, prepare);
   }
 
   /** With a certificate, it serves HTTPS. */
   ServedGateway(Path folder, HttpLimits limits, ClusterConfig.@Nullable Tls tls)
       throws IOException, InterruptedException {
-    this(folder, limits, tls, false, List.of());
+    this(folder, limits, tls, false, List.of(), _ -> {});
   }
 
   private ServedGateway(
@@ -52,8 +60,10 @@ final class ServedGateway implements AutoCloseable {
       HttpLimits limits,
       ClusterConfig.@Nullable Tls tls,
       boolean rehearses,
-      List<String> lent)
+      List<String> lent,
+      Consumer<FakeCluster> prepare)
       throws IOException, InterruptedException {
+    prepare.accept(cluster);
     List<ServerSocket> free = new ArrayList<>();
     while (free.size() <= Fixtures.NODES) {
       free.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));

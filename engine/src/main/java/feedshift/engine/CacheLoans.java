@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class CacheLoans {
-  private static final long MOST_USUAL_BYTES = 8 << 20;
-
   /** Each borrower has a loan that is partly empty. */
   private static final int LEAST_LOANS_IN_CACHE = 256;
 
@@ -24,12 +22,15 @@ public final class CacheLoans {
   public final class Loan implements AutoCloseable {
     private final Reservation memory;
     private final long size;
+    private final boolean isTouched;
     private final Consumer<Loan> onRecall;
 
     private Loan(long size, Consumer<Loan> onRecall) {
       this.size = size;
       this.onRecall = onRecall;
-      memory = host.reserve(size);
+      Reservation touched = size == SpareMemory.PIECE_BYTES ? spare.take() : null;
+      isTouched = touched != null;
+      memory = touched == null ? host.reserve(size) : touched;
     }
 
     public MemorySegment bytes() {
@@ -67,9 +68,9 @@ public final class CacheLoans {
    *     cache, and may write to a disk
    */
   public @Nullable Loan borrow(long leastBytes, Consumer<Loan> onRecall) {
-    long usual = Math.min(MOST_USUAL_BYTES, host.cacheBytes() / LEAST_LOANS_IN_CACHE);
+    long usual = Math.min(SpareMemory.PIECE_BYTES, host.cacheBytes() / LEAST_LOANS_IN_CACHE);
     Loan loan = add(Math.max(leastBytes, usual), onRecall);
-    if (loan != null) {
+    if (loan != null && !loan.isTouched) {
       spare.release(loan.size);
       loan.memory.resize(loan.size);
     }

@@ -3,14 +3,15 @@ package feedshift.engine;
 import feedshift.runtime.Host;
 import feedshift.runtime.Reservation;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Memory that is touched before a replay or while it waits for the network, and given back just
+ * Memory that is touched before a replay or while it waits for the network, and lent as it is, or given back just
  * before the cache takes as much. On a virtual machine a first touch costs about 2 s a GB, and a
  * touch of what was freed a moment ago a fortieth of that. Safe on any thread.
  */
 final class SpareMemory {
-  static final long PIECE_BYTES = 16 << 20;
+  static final long PIECE_BYTES = 8 << 20;
 
   private final Host host;
   private final ArrayDeque<Reservation> pieces = new ArrayDeque<>();
@@ -39,6 +40,12 @@ final class SpareMemory {
   private synchronized void keep(Reservation piece) {
     pieces.add(piece);
     trim();
+  }
+
+  /** A whole piece, which the caller closes, or null if there is none. */
+  synchronized @Nullable Reservation take() {
+    wanted -= pieces.isEmpty() ? 0 : PIECE_BYTES;
+    return pieces.poll();
   }
 
   synchronized void release(long bytes) {

@@ -21,4 +21,15 @@ class SpareMemoryTest {
     spare.release();
     assertThat(spare.bytes()).isZero();
   }
+
+  @Test
+  void aPieceThatIsTakenIsNoLongerItsOwn() {
+    spare.grow(PIECE_BYTES, 2 * PIECE_BYTES);
+    try (var piece = spare.take()) {
+      assertThat(piece.bytes().byteSize()).isEqualTo(PIECE_BYTES);
+      assertThat(spare.take()).isNull();
+      spare.grow(5 * PIECE_BYTES, 2 * PIECE_BYTES);
+      assertThat(spare.bytes()).isEqualTo(2 * PIECE_BYTES);
+    }
+  }
 }

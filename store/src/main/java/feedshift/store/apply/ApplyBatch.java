@@ -467,7 +467,8 @@ public final class ApplyBatch {
               spool.count((long) HEADER_GROWTH * changes.headers().length);
             }
             spool.add(changes.shards());
-            if (manner.isReplay()) {
+            // A machine of its own has no idle time in a fetch, and has used that before it.
+            if (manner.isReplay() && !hasMachineToItself()) {
               copies
                   .getFirst()
                   .store
@@ -514,11 +515,15 @@ public final class ApplyBatch {
     }
   }
 
+  private boolean hasMachineToItself() {
+    Throttle throttle = manner.throttle();
+    return throttle != null && throttle.isHarmless();
+  }
+
   /** Whether others have filled the disk. A write that failed would cost all that is fetched. */
   private boolean waitsForDisk() {
     // On a shared machine, a log or a serving copy may need the space that the spool holds.
-    Throttle throttle = manner.throttle();
-    if (throttle == null || !throttle.isHarmless() || freeDiskBytes() >= leastFreeBytes) {
+    if (!hasMachineToItself() || freeDiskBytes() >= leastFreeBytes) {
       waitsSince = null;
       return false;
     }

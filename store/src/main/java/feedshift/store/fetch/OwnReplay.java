@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * chunk one answer, since all who ask must end up at the same relay.
  */
 final class OwnReplay {
-  /** With so many of the chunks that it was asked for still to reach, a node trails. */
-  private static final int MOST_AHEAD = 8;
+  /** With so many chunks {@link #ahead}, a node trails by about a second. */
+  private static final int MOST_AHEAD = 16;
 
   /** A call of the replay. */
   record Ask(ChangesQuery query, BooleanSupplier isWanted) {}
@@ -26,10 +26,13 @@ final class OwnReplay {
   /** The chunks that the replay has asked for, and still lacks. */
   private final Map<ChunkStart, Ask> open = new HashMap<>();
 
-  /** The chunks that other nodes have asked for before the replay got there. */
+  /**
+   * The chunks that others have asked this node for first, and that the replay has yet to reach.
+   * Were those counted that other relays pass on, each refusal would bring more of them about.
+   */
   private final Set<ChunkStart> ahead = new HashSet<>();
 
-  /** Those of both kinds that it has refused. */
+  /** The chunks that it has refused, until the replay has them. */
   private final Set<ChunkStart> passedOn = new HashSet<>();
 
   OwnReplay(int partitions) {
@@ -52,9 +55,10 @@ final class OwnReplay {
   /**
    * The call that would fetch a chunk for the replay, or null if another node is to relay it.
    *
+   * @param isAskedFirst whether this node is the first in the chunk's order
    * @param isStuck whether the log keeps this node waiting, as it may do to no other
    */
-  @Nullable Ask takeOn(ChunkStart start, boolean isStuck) {
+  @Nullable Ask takeOn(ChunkStart start, boolean isAskedFirst, boolean isStuck) {
     if (passedOn.contains(start)) {
       return null;
     }
@@ -71,7 +75,10 @@ final class OwnReplay {
         || query.to().equals(start.from())) {
       return null;
     }
-    if (!ahead.add(start) || ahead.size() > MOST_AHEAD || isStuck) {
+    if (isAskedFirst) {
+      ahead.add(start);
+    }
+    if (ahead.size() > MOST_AHEAD || isStuck) {
       passedOn.add(start);
       return null;
     }

@@ -156,7 +156,8 @@ final class RelayedChunks {
 
   private void load(Request request) {
     ChunkStart start = ChunkStart.of(request.query());
-    OwnReplay.Ask ask = own.takeOn(start, waitsForLog());
+    boolean isAskedFirst = circle.get().relaysOf(request.query())[0] == host.node();
+    OwnReplay.Ask ask = own.takeOn(start, isAskedFirst, waitsForLog());
     if (ask == null) {
       refuse(request, Refused.Reason.NOT_READY, "the relay does not take this range on");
       return;

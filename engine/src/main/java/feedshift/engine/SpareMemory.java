@@ -6,9 +6,9 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Memory that is touched before a replay or while it waits for the network, and lent as it is, or given back just
- * before the cache takes as much. On a virtual machine a first touch costs about 2 s a GB, and a
- * touch of what was freed a moment ago a fortieth of that. Safe on any thread.
+ * Memory that is touched before a replay or while it waits for the network, and lent as it is, or
+ * given back just before the cache takes as much. On a virtual machine a first touch costs about 2
+ * s a GB, and a touch of what was freed a moment ago a fortieth of that. Safe on any thread.
  */
 final class SpareMemory {
   static final long PIECE_BYTES = 8 << 20;

@@ -67,7 +67,7 @@ class OptionalViewsTest {
   void orderRepeatsAndStepsMakeNoDifference(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Event> events =
-        Stream.generate(() -> event(random)).limit(random.nextInt(1, 900)).toList();
+        Stream.generate(() -> random.nextInt(15) == 0 ? takedown(random) : event(random)).limit(random.nextInt(1, 900)).toList();
     SimWorld world = new SimWorld(seed);
     Host host = world.host(0);
     Scratch scratch = new Scratch(host.disk().folder("scratch"));
@@ -146,6 +146,13 @@ class OptionalViewsTest {
   /** The ids are chosen so that the posts of all authors with one number share a row. */
   private static long postId(long author, long number) {
     return (number - OWNERS.rowOf(author, 0)) & Long.MAX_VALUE;
+  }
+
+  private static Event takedown(SplittableRandom random) {
+    long author = random.nextInt(AUTHORS);
+    EventType type = random.nextBoolean() ? EventType.HIDE : EventType.UNHIDE;
+    long post = postId(author, random.nextInt(POSTS));
+    return new Event(author, random.nextInt(3), EPOCH + random.nextInt(4), type, author, post, 0, null, null);
   }
 
   /** Few ids and times, so that there are many ties and rivals. */
@@ -264,7 +271,7 @@ class OptionalViewsTest {
   private static List<Event> shownPosts(List<Event> events) {
     Map<List<Long>, byte[]> states = new HashMap<>();
     for (Event event : events) {
-      if (event.type().isPost() || event.type() == EventType.DELETE) {
+      if (event.type().isPost() || event.type().changesPost()) {
         ByteWriter sized = new ByteWriter();
         event.writeSized(sized);
         EventView parsed = new EventView().wrapNext(new ByteReader(sized.toArray()));

@@ -2,8 +2,10 @@ package feedshift.views;
 
 import feedshift.core.config.Sharding;
 import feedshift.views.changes.Slice;
+import feedshift.views.comments.CommentAdvance;
 import feedshift.views.counters.CounterAdvance;
 import feedshift.views.feeds.FeedChanges;
+import feedshift.views.feeds.TakedownCount;
 import feedshift.views.posts.PostBodies;
 import feedshift.views.restrictions.RestrictionAdvance;
 import feedshift.views.sort.SecondThread;
@@ -20,6 +22,8 @@ public final class ShardChanges implements AutoCloseable {
   final PostBodies bodies;
   final CounterAdvance counters;
   final RestrictionAdvance restrictions;
+  final CommentAdvance comments;
+  final TakedownCount takedowns = new TakedownCount();
   private final boolean hasFeeds;
 
   public ShardChanges(Sharding sharding, int shard, Workspace space) {
@@ -33,6 +37,7 @@ public final class ShardChanges implements AutoCloseable {
     feeds = new FeedChanges(sharding, space.part(2));
     restrictions = new RestrictionAdvance(space.part(8));
     bodies = new PostBodies(space.part(4));
+    comments = new CommentAdvance(space.part(8));
     counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1), second);
   }
 
@@ -41,8 +46,10 @@ public final class ShardChanges implements AutoCloseable {
     if (hasFeeds) {
       feeds.add(slice);
       restrictions.add(slice);
+      takedowns.add(slice);
     }
     bodies.add(slice);
+    comments.add(slice);
     counters.add(slice);
   }
 
@@ -51,6 +58,7 @@ public final class ShardChanges implements AutoCloseable {
     feeds.close();
     restrictions.close();
     bodies.close();
+    comments.close();
     counters.close();
   }
 }

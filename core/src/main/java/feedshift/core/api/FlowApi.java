@@ -13,11 +13,11 @@ public final class FlowApi {
 
   /** Kinds of event that cost the stores about the same. Arrays below are indexed by it. */
   public enum Load {
-    /** Likes, unlikes and edits, which change one cell. */
+    /** Likes, unlikes, edits and comments, which change a few cells. */
     LIGHT(4_000),
     /** Follows and unfollows, which change a feed by all of an author's posts. */
     FOLLOW(40_000),
-    /** Posts and deletes, which change the feed of every follower. */
+    /** Posts, deletes and takedowns, which change the feed of every follower. */
     POST(100_000),
     /** Mirrored events that arrived before this leader of control was listening. */
     UNKNOWN(20_000);
@@ -43,9 +43,9 @@ public final class FlowApi {
 
     public static Load of(EventType type) {
       return switch (type) {
-        case LIKE, UNLIKE, EDIT -> LIGHT;
+        case LIKE, UNLIKE, EDIT, COMMENT -> LIGHT;
         case FOLLOW, UNFOLLOW, MUTE, UNMUTE, BLOCK, UNBLOCK -> FOLLOW;
-        case REVIEW, PHOTO, CHECKIN, DELETE -> POST;
+        case REVIEW, PHOTO, CHECKIN, DELETE, HIDE, UNHIDE -> POST;
       };
     }
 
@@ -140,7 +140,7 @@ public final class FlowApi {
    * Which writes gateways may take.
    *
    * @param largestLiveNanos gateways only look for {@link #LAG_IS_EXCUSED}
-   * @param noRoom why all events but deletes and unfollows must be refused, or empty
+   * @param noRoom why all events but deletes, hides and unfollows must be refused, or empty
    * @param refusesDeletes whether those must be refused too
    * @param isRoomUnknown a new leader has yet to hear the list nodes, so the last word on room
    *     stands
@@ -159,7 +159,10 @@ public final class FlowApi {
     /** Any event may take memory, but those that mostly free it are refused last. */
     public boolean hasRoomFor(EventType type) {
       return noRoom.isEmpty()
-          || (!refusesDeletes && (type == EventType.DELETE || type == EventType.UNFOLLOW));
+          || (!refusesDeletes
+              && (type == EventType.DELETE
+                  || type == EventType.HIDE
+                  || type == EventType.UNFOLLOW));
     }
   }
 

@@ -19,7 +19,8 @@ public final class PromptReads {
           StoreApi.RATING,
           StoreApi.FOLLOWS,
           ViewApi.READ,
-          RestrictionsApi.READ);
+          RestrictionsApi.READ,
+          CommentsApi.READ);
 
   private PromptReads() {}
 

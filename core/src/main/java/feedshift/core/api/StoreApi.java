@@ -33,6 +33,7 @@ public final class StoreApi {
    *     followee the deciding one, in the order of their ids. Its mutes and blocks are among them
    * @param viewer the user whom {@link FeedRow#mayBeRestricted} is to speak of, or {@link
    *     #NO_VIEWER}
+   * @param countsTakedowns whether to fill in {@link FeedRow#takedowns}
    */
   public record FeedQuery(
       long cut,
@@ -42,7 +43,8 @@ public final class StoreApi {
       Stretch stretch,
       List<OwnFollow> follows,
       @Nullable CutIdentity identity,
-      long viewer) {
+      long viewer,
+      boolean countsTakedowns) {
     public static final long NO_VIEWER = -1;
 
     public FeedQuery(
@@ -52,7 +54,7 @@ public final class StoreApi {
         long subject,
         Stretch stretch,
         List<OwnFollow> follows) {
-      this(cut, epoch, kind, subject, stretch, follows, null, NO_VIEWER);
+      this(cut, epoch, kind, subject, stretch, follows, null, NO_VIEWER, false);
     }
   }
 
@@ -92,15 +94,17 @@ public final class StoreApi {
    * @param laterCuts the fingerprints of the cuts after the query's, up to {@code validThrough}.
    * @param mayBeRestricted false if the query's viewer has never been on either side of a block,
    *     nor for a home feed has muted anyone
+   * @param takedowns how many hides the cut holds, of any post, if the query has asked for that
    */
   public record FeedRow(
       long validThrough,
       long[] entries,
       long[] references,
       long[] laterCuts,
-      boolean mayBeRestricted) {
+      boolean mayBeRestricted,
+      long takedowns) {
     public FeedRow(long validThrough, long[] entries, long[] references) {
-      this(validThrough, entries, references, new long[0], false);
+      this(validThrough, entries, references, new long[0], false, 0);
     }
 
     /** Whether it is also the answer at a cut after the query's. */

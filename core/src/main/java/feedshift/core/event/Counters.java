@@ -39,7 +39,7 @@ public final class Counters {
   private Counters() {}
 
   public static void count(EventView event, Sink sink) {
-    if (ImpliedDelete.is(event) || event.type().isRestriction()) {
+    if (ImpliedDelete.is(event) || !event.type().isCounted()) {
       return;
     }
     sink.raise(Subject.USER, event.actor(), 0, actorSlot(event.type()));
@@ -61,7 +61,7 @@ public final class Counters {
       case FOLLOW, UNFOLLOW ->
           sink.raise(
               Subject.USER, event.subject(), 0, FOLLOWED + type - EventType.FOLLOW.ordinal());
-      case EDIT, DELETE, MUTE, UNMUTE, BLOCK, UNBLOCK -> {}
+      case EDIT, DELETE, MUTE, UNMUTE, BLOCK, UNBLOCK, COMMENT, HIDE, UNHIDE -> {}
     }
   }
 }

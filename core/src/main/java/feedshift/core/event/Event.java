@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rating 1 to 5 for a review, or 0
  * @param text UTF-8
  * @param url UTF-8, for a photo
+ * @param by who ordered a takedown or its end, or {@link #NOBODY}
  */
 public record Event(
     long actor,
@@ -23,7 +24,10 @@ public record Event(
     long post,
     int rating,
     byte @Nullable [] text,
-    byte @Nullable [] url) {
+    byte @Nullable [] url,
+    long by) {
+  public static final long NOBODY = -1;
+
   public static final int MAX_TEXT_BYTES = 32 * 1024;
   public static final int MAX_URL_BYTES = 4 * 1024;
 
@@ -33,9 +37,22 @@ public record Event(
   /** The most contents of one identity. The post directory's work grows with their square. */
   public static final int MOST_CONTENTS = 16;
 
-  /** The id of the post that it is or names. */
+  public Event(
+      long actor,
+      long id,
+      long time,
+      EventType type,
+      long subject,
+      long post,
+      int rating,
+      byte @Nullable [] text,
+      byte @Nullable [] url) {
+    this(actor, id, time, type, subject, post, rating, text, url, NOBODY);
+  }
+
+  /** The id of the post or comment that it is, or else of the one that it names. */
   public long postId() {
-    return type.isPost() ? id : post;
+    return type.isPostOrComment() ? id : post;
   }
 
   /** The hash that tells its content from others of its identity. */
@@ -67,10 +84,12 @@ public record Event(
 
   public void write(ByteWriter out) {
     writeHead(out);
-    if (type.isPost() || type == EventType.EDIT) {
+    if (type.hasBody()) {
       out.putByte(rating);
       writeOptional(text, out);
       writeOptional(url, out);
+    } else if (by != NOBODY) {
+      out.putLong(by);
     }
   }
 

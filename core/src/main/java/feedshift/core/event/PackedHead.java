@@ -22,8 +22,8 @@ final class PackedHead {
   private static final int MOST_DIGITS = 14;
 
   /**
-   * The types by their four-bit codes. Only a type with a text needs one, so a later type takes any
-   * free code, and event types are not limited to sixteen.
+   * The types by their four-bit codes. Only a type with a text can use one, so event types are not
+   * limited to sixteen. A comment has none: it names four ids, so a short one is padded instead.
    */
   private static final Map<Integer, EventType> TYPES =
       Map.of(0, EventType.REVIEW, 1, EventType.PHOTO, 2, EventType.CHECKIN, 5, EventType.EDIT);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 record TrimmedPost(long contentHash, long flaw, byte[] hashState) {
   /** Writes the post, sized and trimmed. False if that would save nothing. */
   static boolean tryWrite(EventView post, ByteWriter out) {
-    if (post.isErased() || post.trailer().hasRemaining()) {
+    if (!post.type().isPost() || post.isErased() || post.trailer().hasRemaining()) {
       return false;
     }
     ByteWriter whole = new ByteWriter().putSized(post.array(), post.offset(), post.length());

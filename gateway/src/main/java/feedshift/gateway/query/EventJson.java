@@ -8,6 +8,7 @@ import feedshift.gateway.http.JsonOut;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Objects;
 
 /** The JSON of feed entries, counters and exported events. */
 public final class EventJson {
@@ -22,6 +23,7 @@ public final class EventJson {
   private static final byte[] URL = JsonOut.encodeName("url");
   private static final byte[] POST = JsonOut.encodeName("post");
   private static final byte[] USER = JsonOut.encodeName("user");
+  private static final byte[] BY = JsonOut.encodeName("by");
   private static final byte[] COUNTERS = JsonOut.encodeName("counters");
   private static final byte[][] TYPE_NAMES =
       Arrays.stream(EventType.values())
@@ -42,13 +44,29 @@ public final class EventJson {
     json.name(COUNTERS).beginObject();
     writeCounters(json.name(POST), values.posts, postIndex, Subject.POST.slots());
     writeCounters(json.name(AUTHOR), values.users, authorIndex, AUTHOR_SLOTS);
-    int restaurant = values.restaurants.keys.indexOf(post.subject());
-    writeCounters(
-        json.name(RESTAURANT), values.restaurants, restaurant, Subject.RESTAURANT.slots());
-    json.endObject();
+    if (post.type().isPost()) {
+      int restaurant = values.restaurants.keys.indexOf(post.subject());
+      writeCounters(
+          json.name(RESTAURANT), values.restaurants, restaurant, Subject.RESTAURANT.slots());
+    }
+    endWithIncluded(json.endObject(), values, postIndex);
+  }
+
+  /** An item of a post's list of comments. */
+  static void writeComment(JsonOut json, Event comment, Values values, int postIndex) {
+    json.beginObject().name(ID).id(comment.id()).name(AUTHOR).id(comment.actor());
+    json.name(TIME).number(comment.time()).name(TEXT).text(Objects.requireNonNull(comment.text()));
+    endWithIncluded(json, values, postIndex);
+  }
+
+  private static void endWithIncluded(JsonOut json, Values values, int postIndex) {
     EntryLikes likes = values.likes();
     if (likes != null) {
       likes.write(json, postIndex);
+    }
+    CommentCounts comments = values.commentCounts();
+    if (comments != null) {
+      comments.write(json, postIndex);
     }
     json.endObject();
   }
@@ -96,6 +114,9 @@ public final class EventJson {
     }
     if (event.text() != null) {
       json.name(TEXT).text(event.text());
+    }
+    if (event.by() != Event.NOBODY) {
+      json.name(BY).id(event.by());
     }
   }
 }

@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A viewer's saved writes that a cut does not hold yet, and their effect on a read. */
@@ -56,6 +57,10 @@ public final class Overlay {
         }
       }
     }
+    // A takedown does not say where its post stands, so its author's reads wait for its cut.
+    for (EventView event : byOffset.values()) {
+      incomplete |= event.type().isTakedown();
+    }
     return new Overlay(
         List.copyOf(byOffset.values()),
         byOffset.isEmpty() ? 0 : byOffset.lastKey() + 1,
@@ -68,7 +73,7 @@ public final class Overlay {
   }
 
   /**
-   * Whether the log could not give all of the writes, so that the read must wait for a later cut.
+   * Whether the writes cannot all be laid over the cut, so that the read must wait for a later cut.
    */
   public boolean isIncomplete() {
     return incomplete;
@@ -210,39 +215,47 @@ public final class Overlay {
     for (EventView event : events) {
       if (event.type().isPost()) {
         values.restaurants.add(event.subject());
-        if (values.indexOfPost(event.actor(), event.id()) < 0) {
-          values.addPost(event.actor(), event.id());
-        }
+        values.findOrAddPost(event.actor(), event.id());
       }
     }
   }
 
-  /** Adds each post that the writes make or delete to the keys. */
-  void addPostedAndDeletedTo(Values values) {
+  /** The places of the comments on a post that the writes make, and do not delete. */
+  Stream<FeedKey> commentsOn(Query.PostId post) {
+    return events.stream()
+        .filter(event -> event.type() == EventType.COMMENT)
+        .filter(event -> event.subject() == post.author() && event.post() == post.id())
+        .map(event -> new FeedKey(event.time(), event.id(), event.actor()))
+        .filter(key -> !deletes(key));
+  }
+
+  /** Adds each post or comment that the writes make or delete to the keys. */
+  public void addPostedAndDeletedTo(Values values) {
     for (EventView event : events) {
-      if ((event.type().isPost() || event.type() == EventType.DELETE)
-          && values.indexOfPost(event.actor(), PostState.postId(event)) < 0) {
-        values.addPost(event.actor(), PostState.postId(event));
+      if (event.type().isPostOrComment() || event.type() == EventType.DELETE) {
+        values.findOrAddPost(event.actor(), PostState.postId(event));
       }
     }
   }
 
   /**
    * Applies the writes to gathered posts. It returns false, and the values are useless, if the cut
-   * has another post with a new post's identity or a delete of it: only a later cut has that page.
+   * has another post or comment with a new one's identity, or a delete or a hide of it: only a
+   * later cut has that page.
    */
   boolean layOverPosts(Values values) {
     for (EventView event : events) {
       EventType type = event.type();
-      boolean changesState =
-          values.withStates
-              && (type.isPost() || type == EventType.EDIT || type == EventType.DELETE);
+      boolean changesState = values.withStates && (type.isPostOrComment() || type.changesPost());
       int index = changesState ? values.indexOfPost(event.actor(), PostState.postId(event)) : -1;
       if (index < 0) {
         continue;
       }
       byte[] state = values.state(index);
-      if (type.isPost() && (PostState.hasArrived(state) || PostState.isDeleted(state))) {
+      if (type.isPostOrComment()
+          && (PostState.hasArrived(state)
+              || PostState.isDeleted(state)
+              || PostState.isHidden(state))) {
         return false;
       }
       ByteWriter own = new ByteWriter();
@@ -250,6 +263,10 @@ public final class Overlay {
       ByteWriter merged = new ByteWriter();
       PostState.merge(new ByteReader(state), new ByteReader(own.array(), 0, own.size()), merged);
       values.setState(index, merged.toArray());
+      CommentCounts comments = values.commentCounts();
+      if (comments != null) {
+        comments.changed(state, values.state(index));
+      }
     }
     return true;
   }

@@ -1,7 +1,6 @@
 package feedshift.gateway.query;
 
 import feedshift.core.api.ViewApi;
-import feedshift.core.config.View;
 import feedshift.core.event.Restrictions;
 import feedshift.core.feed.FeedKind;
 import feedshift.gateway.http.Decimals;
@@ -24,6 +23,7 @@ public final class Parameters {
       List.of("limit", "cursor", "newer_than", "viewer", "include", "gather");
   public static final List<String> POST = List.of("viewer", "include");
   public static final List<String> LIST = List.of("limit", "cursor", "viewer");
+  public static final List<String> COMMENTS = List.of("limit", "cursor", "viewer", "include");
   public static final List<String> TOTALS = List.of("users", "restaurants", "viewer");
   public static final List<String> COUNTS =
       List.of("users", "restaurants", "posts", "viewer", "include");
@@ -108,13 +108,17 @@ public final class Parameters {
     return (int) integer("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
   }
 
-  /** The view whose fields the entries are to include, if any. */
-  public @Nullable View included() {
+  public Included included() {
     List<String> names = list("include");
-    if (!names.stream().allMatch("likes"::equals)) {
-      throw Problem.invalid("include", "must be likes, or left out");
+    if (!List.of("likes", "comments").containsAll(names)) {
+      throw Problem.invalid("include", "must be likes, comments or both, or left out");
     }
-    return names.isEmpty() ? null : View.LIKES;
+    return new Included(names.contains("likes"), names.contains("comments"));
+  }
+
+  public Query.Comments comments(Query.PostId post) {
+    Cursor cursor = cursor("cursor");
+    return new Query.Comments(post, cursor == null ? null : cursor.place(), limit());
   }
 
   public Query.Users users(UserList list, long user, long post) {
@@ -146,6 +150,9 @@ public final class Parameters {
   }
 
   public Query.Counts counts() {
+    if (!list("include").stream().allMatch("likes"::equals)) {
+      throw Problem.invalid("include", "must be likes, or left out");
+    }
     List<String> users = list("users");
     List<String> restaurants = list("restaurants");
     List<String> posts = list("posts");

@@ -7,7 +7,7 @@ import feedshift.gateway.http.Response;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
-/** Posts by their ids, from one cut. An unknown, deleted or blocked post is null. */
+/** Posts and comments by their ids, from one cut. One that is not shown is null. */
 public final class PostBatchAnswer extends EntriesAnswer implements Screened {
   private final List<Query.PostId> posts;
   private final Values values;

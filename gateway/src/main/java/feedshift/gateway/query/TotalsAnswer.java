@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenCustomHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -77,7 +76,7 @@ public final class TotalsAnswer implements Answer {
   private List<Event> shownPosts() {
     return IntStream.range(0, values.postIds.size())
         .mapToObj(i -> PostState.shown(values.state(i)))
-        .filter(Objects::nonNull)
+        .filter(post -> post != null && post.type().isPost())
         .toList();
   }
 

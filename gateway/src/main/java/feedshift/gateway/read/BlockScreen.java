@@ -11,7 +11,9 @@ import feedshift.core.api.ViewApi.Item;
 import feedshift.core.config.ClusterVersion;
 import feedshift.core.event.Restrictions;
 import feedshift.core.feed.FeedEntries;
+import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.FeedKind;
+import feedshift.gateway.node.Session;
 import feedshift.gateway.query.Overlay;
 import feedshift.gateway.query.Query;
 import feedshift.gateway.query.RestrictedAnswer;
@@ -22,6 +24,7 @@ import feedshift.gateway.routing.Countdown;
 import feedshift.runtime.Refused;
 import feedshift.runtime.SecretHash;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -170,6 +173,45 @@ final class BlockScreen {
         .start(list.firstStretch().items());
   }
 
+  /**
+   * Reads a stretch of a post's comments, without those of blocked users. If the post's author is
+   * one, only {@code onBlocked} runs. A viewer with no blocks pays no further round of calls.
+   */
+  void comments(
+      Query.PostId post, Stretch stretch, Consumer<List<FeedKey>> onKept, Runnable onBlocked) {
+    CommentGather gather = new CommentGather(reads, cut, turn);
+    if (read.viewer == Session.NOBODY) {
+      gather.list(post, stretch, onKept, onFailure);
+      return;
+    }
+    Sieve.Source<FeedKey> source =
+        (last, limit, onItems, onRefusal) ->
+            gather.list(
+                post, new Stretch(last, null, limit, stretch.deleted()), onItems, onRefusal);
+    List<FeedKey> first = new ArrayList<>();
+    Runnable both =
+        new Countdown(
+            2,
+            () -> {
+              if (latest.blocked().length > 0) {
+                onBlocked.run();
+              } else if (latest.blocks() > 0) {
+                new Sieve<>(this, FeedKey::author, source, stretch.limit(), onKept).start(first);
+              } else {
+                onKept.accept(first);
+              }
+            });
+    blockedAmong(new long[] {post.author()}, _ -> both.run(), onFailure);
+    gather.list(
+        post,
+        stretch,
+        listed -> {
+          first.addAll(listed);
+          both.run();
+        },
+        onFailure);
+  }
+
   /** Reads a page of the viewer's mutes or blocks. Only the second shows blocked users. */
   void list(Query.Restricted page, Consumer<RestrictedAnswer> onAnswer) {
     Sieve.Source<Item> source =
@@ -245,7 +287,8 @@ final class BlockScreen {
             new Stretch(null, 1),
             List.of(),
             query.identity(),
-            read.viewer);
+            read.viewer,
+            false);
     reads.askStore(
         reads.feeds,
         shard,

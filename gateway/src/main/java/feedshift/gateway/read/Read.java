@@ -8,6 +8,7 @@ import feedshift.gateway.node.Exchange;
 import feedshift.gateway.node.Freshness;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.node.Session;
+import feedshift.gateway.query.Included;
 import feedshift.gateway.query.Query;
 import feedshift.gateway.read.ReadTimes.Stage;
 import feedshift.gateway.routing.HedgedCall;
@@ -42,7 +43,7 @@ public final class Read {
 
   final ReadContext reads;
   final Query query;
-  final boolean readsLikes;
+  final Included included;
   final long viewer;
   final Session session;
   final ReadTimes times;
@@ -64,13 +65,13 @@ public final class Read {
       ReadContext reads,
       Exchange exchange,
       Query query,
-      boolean readsLikes,
+      Included included,
       long viewer,
       boolean isEager) {
     this.reads = reads;
     this.exchange = exchange;
     this.query = query;
-    this.readsLikes = readsLikes;
+    this.included = included;
     this.viewer = viewer;
     this.isEager = isEager;
     session = exchange.session();

@@ -13,6 +13,7 @@ import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.node.Session;
 import feedshift.gateway.node.UpgradeGate;
 import feedshift.gateway.query.CountsBatch;
+import feedshift.gateway.query.Included;
 import feedshift.gateway.query.Query;
 import feedshift.gateway.read.ReadLoop;
 import feedshift.runtime.Host;
@@ -194,7 +195,14 @@ public final class CounterWatchers {
       node.requireServing();
       readLoop.run(
           exchange,
-          reads -> reads.start(exchange, new Query.Watched(batch), view, Session.NOBODY, true));
+          reads ->
+              reads.start(
+                  exchange,
+                  new Query.Watched(batch),
+                  view,
+                  new Included(view != null, false),
+                  Session.NOBODY,
+                  true));
     } catch (Problem problem) {
       exchange.fail(problem);
     }

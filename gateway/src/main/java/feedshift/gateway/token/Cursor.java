@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param session what the next page must include, as a session's token, or empty
  * @param guard 0, or what makes the app reload. In a {@code top} whose floor has passed posts that
  *     may still arrive, it is the Unix milliseconds from which it must. In the {@code next} of a
- *     home feed's refresh, it is one more than the reader's unfollows at the first page
+ *     refresh, it is one more than the unfollows, mutes, blocks and hides that its first page
+ *     counted
  */
 public record Cursor(FeedKey place, @Nullable Coverage seen, String session, long guard) {
   public Cursor(FeedKey place, @Nullable Coverage seen, String session) {

@@ -47,7 +47,7 @@ final class DeadTexts {
     return kept;
   }
 
-  /** Whether a place holds a delete of the post that a post or an edit is about. */
+  /** Whether a place holds a delete of the post or comment whose text the event has. */
   boolean isDead(EventView event, Place place) {
     return directory.read(
         place, posts -> posts.isDeleted(event.actor(), PostState.postId(event), place));
@@ -72,7 +72,7 @@ final class DeadTexts {
     LongSet deleted = deletedIds(from, to, horizon);
     return event ->
         event.hasText()
-            && (!event.type().isPost() || deleted.contains(event.id()))
+            && (!event.type().isPostOrComment() || deleted.contains(event.id()))
             && isDead(event, horizon);
   }
 
@@ -144,7 +144,7 @@ final class DeadTexts {
       }
       hasErased = false;
       entry.forEach((event, _, _, _) -> {
-        if (!isOwnLog || !event.type().isPost() || deletedInWindow.contains(event.id())) {
+        if (!isOwnLog || !event.type().isPostOrComment() || deletedInWindow.contains(event.id())) {
           hasErased |= eraseIfDead(event, horizon);
         }
       });

@@ -22,9 +22,9 @@ public final class IdentityMatches {
   private boolean atHome;
   private long mirroredOffset;
 
-  /** An event's time, and in the lowest bit whether it is a post. */
+  /** An event's time, and in the lowest bit whether it is a post or a comment. */
   public static long stampOf(EventView event) {
-    return event.time() << 1 | (event.type().isPost() ? 1 : 0);
+    return event.time() << 1 | (event.type().isPostOrComment() ? 1 : 0);
   }
 
   static long timeOf(long stamp) {

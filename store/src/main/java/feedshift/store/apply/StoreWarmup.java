@@ -71,7 +71,7 @@ public final class StoreWarmup {
   private static final Sharding SHARDING = Sharding.unsplit(1);
   private static final FanOutLimits LIMITS = FanOutLimits.of(BUDGET.nodeBytes(), 1);
   private static final List<EventType> TYPES =
-      Arrays.stream(EventType.values()).filter(type -> !type.isRestriction()).toList();
+      Arrays.stream(EventType.values()).filter(EventType::isCounted).toList();
   private static final int USERS = 6;
   private static final int PAGE_ENTRIES = 10;
   private static final long FIRST_MILLIS = 1_767_225_600_000L;

@@ -99,6 +99,6 @@ class ReadServiceTest {
             new StoreApi.Stretch(null, 10),
             List.of(),
             identity,
-            StoreApi.FeedQuery.NO_VIEWER));
+            StoreApi.FeedQuery.NO_VIEWER, false));
   }
 }

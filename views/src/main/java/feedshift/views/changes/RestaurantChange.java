@@ -20,7 +20,7 @@ public final class RestaurantChange {
   public boolean isRemoval;
 
   void write(long author, PostRecord post, boolean isRemoval, ByteWriter out) {
-    out.putLong(post.restaurant()).putLong(author).putLong(post.id());
+    out.putLong(post.subject()).putLong(author).putLong(post.id());
     out.putSignedVarLong(post.time() - time).putByte(post.rating() << 1 | (isRemoval ? 1 : 0));
     time = post.time();
   }

@@ -3,9 +3,13 @@ package feedshift.views.changes;
 import feedshift.core.event.Counters;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
 import java.util.Arrays;
 
-/** One shard's part of a {@link ChangeSet}: its sections in order, each after its length. */
+/**
+ * One shard's part of a {@link ChangeSet}: its sections in order, each after its length. A preface
+ * may come before them, after its length with all bits inverted.
+ */
 public record Slice(byte[] bytes, int offset, int length) {
   /** The parts of a slice. */
   public enum Section {
@@ -13,7 +17,7 @@ public record Slice(byte[] bytes, int offset, int length) {
     FOLLOWS,
     /** {@link RestaurantChange}s. */
     RESTAURANT_POSTS,
-    /** The sized post, edit and delete events of the shard's users. */
+    /** The sized posts and comments of the shard's users, and the events that change those. */
     POST_STATES,
     USER_COUNTERS,
     RESTAURANT_COUNTERS,
@@ -39,9 +43,40 @@ public record Slice(byte[] bytes, int offset, int length) {
     return Arrays.copyOfRange(bytes, offset, offset + length);
   }
 
-  public ByteReader read(Section section) {
+  /** How many hides the range has, in any shard. Only a shard with feeds is told. */
+  public long hides() {
+    ByteReader in = readPreface();
+    return in.hasRemaining() ? in.getVarLong() : 0;
+  }
+
+  /** What {@link PrefaceWriter} has written, which is usually nothing. */
+  ByteReader readPreface() {
+    int end = prefaceEnd();
+    return end == 0
+        ? new ByteReader()
+        : new ByteReader(bytes, offset + Integer.BYTES, end - Integer.BYTES);
+  }
+
+  private int prefaceEnd() {
+    int first = length == 0 ? 0 : Bytes.getInt(bytes, offset);
+    return first < 0 ? Integer.BYTES + ~first : 0;
+  }
+
+  private ByteReader afterPreface() {
     ByteReader in = new ByteReader(bytes, offset, length);
-    if (length == 0) {
+    in.skip(prefaceEnd());
+    return in;
+  }
+
+  static byte[] withPreface(ByteWriter preface, byte[] slice) {
+    ByteWriter out = new ByteWriter(Integer.BYTES + preface.size() + slice.length);
+    out.putInt(~preface.size()).put(preface.array(), 0, preface.size());
+    return out.put(slice, 0, slice.length).toArray();
+  }
+
+  public ByteReader read(Section section) {
+    ByteReader in = afterPreface();
+    if (!in.hasRemaining()) {
       return in;
     }
     for (int earlier = 0; earlier < section.ordinal(); earlier++) {
@@ -53,8 +88,8 @@ public record Slice(byte[] bytes, int offset, int length) {
 
   /** What follows the sections, which is nothing unless the range has mutes or blocks. */
   ByteReader readRestrictions() {
-    ByteReader in = new ByteReader(bytes, offset, length);
-    for (int section = 0; section < SECTIONS && length > 0; section++) {
+    ByteReader in = afterPreface();
+    for (int section = 0; section < SECTIONS && in.hasRemaining(); section++) {
       in.skip(in.getInt());
     }
     return in;

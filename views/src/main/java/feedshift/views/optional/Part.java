@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * A few tables of a view that one kind of change keeps current. Their content must depend only on
- * the set of changes: not on their order, on repeats, or on how they are divided into steps.
+ * the set of events: not on their order, on repeats, or on how they are divided into steps.
  */
 public interface Part {
   /** With consecutive ids. */

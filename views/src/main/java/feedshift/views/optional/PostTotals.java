@@ -19,11 +19,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The undeleted posts of each user and restaurant, by type.
+ * The shown posts of each user and restaurant, by type.
  *
  * <p>Neither a delete nor the log's post directory says what type a post has. So each of the two
  * subjects keeps a byte of <em>facts</em> about the post. Its arrival sets the bits of its type and
- * rating, and it counts until a further bit says that it is hidden for good.
+ * rating, and it counts until a further bit says that it has ended for good. A last bit says that
+ * it is taken down. The log tells of each change of that one once, and it flips.
  */
 public final class PostTotals implements Part {
   /** The sums of a subject: one for each type of post, in their order, and then the stars. */
@@ -32,7 +33,8 @@ public final class PostTotals implements Part {
   public static final int STARS = 3;
 
   private static final int TYPE_MASK = 3;
-  private static final int HIDDEN = 4;
+  private static final int ENDED = 4;
+  private static final int TAKEN_DOWN = 64;
   private static final int RATING_SHIFT = 3;
 
   private static final int SUBJECT = 2;
@@ -44,7 +46,8 @@ public final class PostTotals implements Part {
   private final Table sums;
 
   PostTotals(int firstId) {
-    Table.CellMerger union = (older, newer, out) -> out.putByte(older.getByte() | newer.getByte());
+    Table.CellMerger union =
+        (older, newer, out) -> out.putByte(combine(older.getByte(), newer.getByte()));
     facts = new Table(firstId, "post_facts", false, union);
     sums = new Table(firstId + 1, "post_totals", false, (Table.CellMerger) SumCell::merge);
   }
@@ -63,7 +66,11 @@ public final class PostTotals implements Part {
     return List.of(facts, sums);
   }
 
-  /** Takes a post or a delete. */
+  private static int combine(int facts, int more) {
+    return ((facts | more) & ~TAKEN_DOWN) | ((facts ^ more) & TAKEN_DOWN);
+  }
+
+  /** Takes an event that the post directory has a record of. */
   void derive(EventView event, ViewChanges out) {
     long author = event.actor();
     long identity = Bytes.mix(out.owners().of(author) + PostState.postId(event));
@@ -71,8 +78,11 @@ public final class PostTotals implements Part {
       int bits = event.rating() << RATING_SHIFT | (event.type().ordinal() + 1);
       writeBoth(author, event.subject(), identity, event.contentHash(), bits, out);
     }
-    for (PostRecord post : out.hiddenPosts(event)) {
-      writeBoth(author, post.restaurant(), identity, post.contentHash(), HIDDEN, out);
+    for (PostRecord post : out.endedPosts(event)) {
+      writeBoth(author, post.subject(), identity, post.contentHash(), ENDED, out);
+    }
+    for (PostRecord post : out.toggledPosts(event)) {
+      writeBoth(author, post.subject(), identity, post.contentHash(), TAKEN_DOWN, out);
     }
   }
 
@@ -152,15 +162,16 @@ public final class PostTotals implements Part {
     }
 
     private static boolean unite(RecordCursor change, Records batch, int last) {
-      batch.set(last, FACTS, batch.get(last, FACTS) | change.get(FACTS));
+      batch.set(last, FACTS, combine((int) batch.get(last, FACTS), (int) change.get(FACTS)));
       return true;
     }
 
     private void apply(Records batch, int change, @Nullable ByteReader stored, CellSink out) {
       int former = stored == null ? 0 : stored.getByte();
-      long united = former | batch.get(change, FACTS);
+      int more = (int) batch.get(change, FACTS);
+      int united = combine(former, more);
       if (united != former) {
-        out.add(batch.get(change, 0), batch.get(change, 1), new byte[] {(byte) united}, 0, 1);
+        out.add(batch.get(change, 0), batch.get(change, 1), new byte[] {(byte) more}, 0, 1);
         changed
             .add(batch.get(change, SUBJECT), batch.get(change, KIND))
             .set(2, former)
@@ -169,7 +180,7 @@ public final class PostTotals implements Part {
     }
 
     private static void count(int bits, int sign, long[] totals) {
-      if (bits != 0 && (bits & HIDDEN) == 0) {
+      if (bits != 0 && (bits & (ENDED | TAKEN_DOWN)) == 0) {
         totals[(bits & TYPE_MASK) - 1] += sign;
         totals[STARS] += (long) sign * (bits >>> RATING_SHIFT);
       }

@@ -14,6 +14,8 @@ import feedshift.views.directory.PostRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Sorts what a range's events tell one view by shard, on a log node. A view's slice is a plain
@@ -24,6 +26,7 @@ public final class ViewChanges {
   private final OwnerHash owners;
   private final Derivation derivation;
   private final Sharding sharding;
+  private final Place start;
   private final Place end;
   private final List<Long2ObjectMap<List<PostRecord>>> siblingsByStream;
   private final ByteWriter[] slices;
@@ -40,6 +43,7 @@ public final class ViewChanges {
     owners = new OwnerHash(edition.key());
     this.sharding = sharding;
     derivation = Derivation.of(view);
+    start = from;
     end = to;
     siblingsByStream =
         Arrays.stream(Dc.values()).map(dc -> directory.siblings(dc, from, to)).toList();
@@ -64,19 +68,46 @@ public final class ViewChanges {
   }
 
   /**
-   * For the post or delete that is being derived, the posts of that identity which have been
-   * deleted, or have lost to a rival, by the range's end. None of those is ever shown again.
+   * For the event that is being derived, the posts of that identity which have been deleted, or
+   * have lost to a rival, by the range's end. None of those is ever shown again.
    */
-  List<PostRecord> hiddenPosts(EventView event) {
+  List<PostRecord> endedPosts(EventView event) {
     List<PostRecord> siblings = siblingsByStream.get(stream.ordinal()).get(offset);
     if (siblings == null) {
       return List.of();
     }
-    PostRecord shown = PostRecord.shown(siblings, PostState.postId(event), end);
+    PostRecord shown = PostRecord.undeleted(siblings, PostState.postId(event), end);
     return siblings.stream()
-        .filter(post -> !post.isDelete() && post.isInside(end))
+        .filter(post -> post.isPost() && post.isInside(end))
         .filter(post -> shown == null || shown.contentHash() != post.contentHash())
         .toList();
+  }
+
+  /**
+   * For one of a post's events in the range, each content of that post which is taken down at just
+   * one of the range's two ends. For the other events it is empty.
+   */
+  List<PostRecord> toggledPosts(EventView event) {
+    List<PostRecord> siblings = siblingsByStream.get(stream.ordinal()).get(offset);
+    if (siblings == null || !PostRecord.isFirstInRange(siblings, stream, offset, start, end)) {
+      return List.of();
+    }
+    Map<Long, PostRecord> toggled = hiddenAt(start, siblings, event);
+    hiddenAt(end, siblings, event)
+        .forEach((content, post) -> toggled.merge(content, post, (_, _) -> null));
+    return List.copyOf(toggled.values());
+  }
+
+  /** By the hash of their content, so that twins count once. */
+  private static Map<Long, PostRecord> hiddenAt(
+      Place place, List<PostRecord> siblings, EventView event) {
+    Map<Long, PostRecord> posts = new TreeMap<>();
+    if (PostRecord.isHidden(siblings, PostState.postId(event), place)) {
+      siblings.stream()
+          .filter(post -> post.isPost() && post.isInside(place))
+          .forEach(post -> posts.put(post.contentHash(), post));
+    }
+    return posts;
   }
 
   public ChangeSet finish() {

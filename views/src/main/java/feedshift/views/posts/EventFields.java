@@ -6,6 +6,8 @@ import static feedshift.views.posts.PostPacking.HAS_REST;
 import static feedshift.views.posts.PostPacking.HAS_TEXT;
 import static feedshift.views.posts.PostPacking.HAS_URL;
 
+import java.util.List;
+import java.util.Arrays;
 import feedshift.core.event.EventType;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
@@ -19,7 +21,19 @@ import feedshift.views.bits.BitWriter;
  * post, is the event's <em>rest</em>.
  */
 final class EventFields {
-  private static final EventType[] TYPES = EventType.values();
+  /**
+   * The types by their codes in a packed block. Likes and follows are never in a post's cell, so
+   * later types have their places.
+   */
+  private static final List<EventType> TYPES = List.of(EventType.REVIEW, EventType.PHOTO, EventType.CHECKIN, EventType.COMMENT, EventType.HIDE, EventType.EDIT, EventType.DELETE, EventType.UNHIDE);
+
+  /** For each value of an event's type byte, its code, or -1. */
+  private static final int[] CODES = new int[1 << Byte.SIZE];
+
+  static {
+    Arrays.fill(CODES, -1);
+    TYPES.forEach(type -> CODES[type.ordinal()] = TYPES.indexOf(type));
+  }
 
   /** The actor, the id, the type and the subject. */
   private static final int FIXED_BYTES = 3 * Long.BYTES + 1;
@@ -28,7 +42,7 @@ final class EventFields {
   private static final int MOST_VARINT_BYTES = 8;
 
   int flags;
-  int type;
+  int typeCode;
   int rating;
   long id;
   long subject;
@@ -60,15 +74,15 @@ final class EventFields {
     }
     end = at + (int) size;
     id = Bytes.getLong(bytes, at + Long.BYTES);
-    type = bytes[at + 2 * Long.BYTES] & 0xff;
+    typeCode = CODES[bytes[at + 2 * Long.BYTES] & 0xff];
     subject = Bytes.getLong(bytes, at + 2 * Long.BYTES + 1);
     at += FIXED_BYTES;
     time = varint();
-    if ((id | subject | time) < 0 || type >>> PostPacking.TYPE_BITS != 0) {
+    if ((id | subject | time | typeCode) < 0) {
       return false;
     }
     flags = 0;
-    if (TYPES[type].namesPost() && end - at >= Long.BYTES) {
+    if (TYPES.get(typeCode).namesPost() && end - at >= Long.BYTES) {
       flags = HAS_POST;
       post = Bytes.getLong(bytes, at);
       at += Long.BYTES;
@@ -133,7 +147,7 @@ final class EventFields {
     size += has(HAS_TEXT) ? varintBytes(textLength) + textLength : 0;
     size += has(HAS_URL) ? varintBytes(urlLength) + urlLength : 0;
     size += has(HAS_REST) ? restLength : 0;
-    out.putVarLong(size).putLong(actor).putLong(id).putByte(type).putLong(subject).putVarLong(time);
+    out.putVarLong(size).putLong(actor).putLong(id).putByte(TYPES.get(typeCode).ordinal()).putLong(subject).putVarLong(time);
     if (has(HAS_POST)) {
       out.putLong(post);
     }

@@ -66,7 +66,7 @@ final class PostPacker implements Packing.BlockPacker {
   private void putEvent(long column) {
     int flags = event.flags | (event.id == column ? ID_IS_COLUMN : 0);
     bits.put(PostPacking.EVENT, KIND_BITS).put(flags, PostPacking.FLAG_BITS);
-    bits.put(event.type, PostPacking.TYPE_BITS);
+    bits.put(event.typeCode, PostPacking.TYPE_BITS);
     if (event.id != column) {
       bits.putNumber(event.id);
     }

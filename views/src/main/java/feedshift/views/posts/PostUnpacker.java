@@ -66,7 +66,7 @@ final class PostUnpacker implements Packing.Unpacker {
 
   private void readEvent(long row, long column, ByteWriter out) {
     event.flags = bits.getInt(PostPacking.FLAG_BITS);
-    event.type = bits.getInt(PostPacking.TYPE_BITS);
+    event.typeCode = bits.getInt(PostPacking.TYPE_BITS);
     event.id = event.has(ID_IS_COLUMN) ? column : bits.getNumber();
     event.subject = bits.getNumber();
     long step = bits.getNumber();

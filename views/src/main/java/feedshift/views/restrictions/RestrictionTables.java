@@ -7,7 +7,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.views.feeds.FeedTables;
 import java.util.List;
 
-/** The tables of mutes and blocks, in each shard that holds feeds. They are a run's last ones. */
+/** The tables of mutes and blocks, in each shard that holds feeds. */
 public final class RestrictionTables {
   /** The {@link Restrictions} at (reader, other), for the readers in this shard. */
   static final Table PAIRS =

@@ -36,6 +36,9 @@ record Extremes(int posts, int factor) {
   /** Has muted every admirer, and blocked all but the first, who is the last in each list. */
   static final long RECLUSE = 8;
 
+  /** Has one post, with as many comments as the prolific author has posts. */
+  static final long DISCUSSED = 9;
+
   static final long FIRST_ADMIRER = 100;
   static final int ADMIRERS_RATING = 4;
   static final int FEW_POSTS = 200;
@@ -84,6 +87,17 @@ record Extremes(int posts, int factor) {
                     user == FIRST_ADMIRER ? "unblock" : "block",
                     "\"user\":" + user))
         .gather(Gatherers.windowFixed(USERS_PER_REQUEST))
+        .map(lines -> String.join("", lines));
+  }
+
+  /** Request bodies with the discussed post and its comments, which the admirers write in turn. */
+  Stream<String> discussion() {
+    String onPost = "\"post\":{\"author\":" + DISCUSSED + ",\"id\":1},\"text\":\"comment ";
+    return Stream.concat(
+            Stream.of(event(DISCUSSED, 1, EPOCH, "checkin", "\"restaurant\":" + DISCUSSED)),
+            LongStream.rangeClosed(1, posts)
+                .mapToObj(n -> event(FIRST_ADMIRER + n % admirers(), 3 + n, EPOCH + n, "comment", onPost + n + "\"")))
+        .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }
 

@@ -107,6 +107,9 @@ final class LiveReads {
     if (isSocial && random.nextInt(10) == 0) {
       readView(due);
     }
+    if (isSocial && random.nextDouble(readsPerSecond()) < commentWritesPerSecond()) {
+      commentAndRead(LiveComments.draw(lane, this::anyReader, random));
+    }
     int percent = random.nextInt(100);
     if (random.nextDouble(readsPerSecond()) >= lane.rates().pagesPerSecond()) {
       readCounters(due);
@@ -239,6 +242,31 @@ final class LiveReads {
           if (isList) {
             ViewCheck.checkOrder(answer.json());
           }
+        });
+  }
+
+  private double commentWritesPerSecond() {
+    return lane.rates().eventsPerSecond() * LiveComments.SHARE_OF_ALL_EVENTS / LiveComments.EVENTS;
+  }
+
+  private void commentAndRead(LiveComments comments) {
+    String token = lane.rig().cluster().appToken();
+    Request write = Request.events(comments.lines(), token, TIMEOUT);
+    Findings findings = lane.rig().findings();
+    unanswered.incrementAndGet();
+    client.send(
+        write,
+        saved -> {
+          if (saved.isUnknown()) {
+            findings.mishap(saved.isRefusal() ? Findings.Count.REFUSED_WRITES : Findings.Count.UNANSWERED_WRITES, lane.dc(), write, saved);
+          } else if (findings.check(lane.dc(), write, () -> saved.checkSaved(LiveComments.EVENTS))) {
+            read(
+                List.of(Measurements.Metric.COUNTER_READ),
+                Request.get(comments.listPath(), token, TIMEOUT),
+                lane.now(),
+                (list, _, _) -> comments.checkList(list.json()));
+          }
+          unanswered.decrementAndGet();
         });
   }
 

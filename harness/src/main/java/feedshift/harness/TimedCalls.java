@@ -40,6 +40,7 @@ final class TimedCalls {
   private long savedEvents;
   private long likes;
   private long followEvents;
+ private long takedowns;
 
   /** The place before the prolific author's oldest {@link #PAGE} posts or more. */
   private String deepCursor = "";
@@ -66,6 +67,10 @@ final class TimedCalls {
 
   void loadRestrictions() {
     data.restrictions().forEachOrdered(this::save);
+  }
+
+  void loadComments() {
+    data.discussion().forEachOrdered(this::save);
   }
 
   /** Reads the whole of the large feed, since only that gives a cursor to its end. */
@@ -125,6 +130,49 @@ final class TimedCalls {
     timeCounters(store);
     timeRefreshRatingAndFollow(store);
     timeRestrictions(store);
+    timeComments(store);
+    timeTakedowns(store);
+  }
+
+  private void timeComments(String store) {
+    String post = "/v1/users/" + Extremes.DISCUSSED + "/posts/1";
+    for (int limit : List.of(PAGE, LARGEST_PAGE)) {
+      timeGet(store + limit + " comments of the discussed post", post + "/comments?limit=" + limit, page -> checkComments(page, limit, data.posts()));
+    }
+    timeGet(
+        store + "comments for a viewer, with their replies' numbers",
+        post + "/comments?include=comments&viewer=" + FAN,
+        page -> checkComments(page, PAGE, data.posts()));
+    timeGet(
+        store + "the discussed post with its number of comments",
+        post + "?include=comments",
+        entry -> expect(entry.path("comments").asLong(-1), data.posts(), "comments"));
+    timePage(store + "page with its numbers of comments", HOME + "?include=comments", QUIET, FEW_POSTS, PAGE);
+  }
+
+  private static void checkComments(JsonNode page, int limit, long newest) {
+    expect(page.path("items").size(), limit, "comments");
+    for (int i = 0; i < limit; i++) {
+      String text = page.path("items").get(i).path("text").asString("");
+      if (!text.equals("comment " + (newest - i))) {
+        throw new WrongAnswer("text", "item " + i + " of the comments has " + text);
+      }
+    }
+  }
+
+  /** The author's own next page has to show the change. */
+  private void timeTakedowns(String store) {
+    String newest = "\"post\":{\"author\":" + PROLIFIC + ",\"id\":" + data.posts() + "}";
+    String posts = "/v1/users/" + PROLIFIC + "/posts?viewer=" + PROLIFIC;
+    for (String type : List.of("hide", "unhide")) {
+      long first = type.equals("hide") ? data.posts() - 1 : data.posts();
+      timings.once(
+          store + type + " a post of the large author, until read",
+          () -> {
+            save(Extremes.event(PROLIFIC, data.posts() + ++takedowns, EPOCH, type, newest));
+            data.checkPage(get(posts).json(), PROLIFIC, first, PAGE);
+          });
+    }
   }
 
   private void timeRestrictions(String store) {

@@ -46,6 +46,12 @@ final class TimedOperations {
           calls.loadRestrictions();
           admin.awaitVisible(calls.savedEvents());
         });
+    timings.once(
+        "load the discussed post's comments",
+        () -> {
+          calls.loadComments();
+          admin.awaitVisible(calls.savedEvents());
+        });
     calls.walkLargeFeed();
     calls.timeStream();
     calls.timeWritesAndStatus();

@@ -93,7 +93,7 @@ final class Overlap {
     procedures.forEach(procedure -> cluster.diary.count("procedure: " + procedure, 1));
     trial.clients.setRate(20 << random.nextInt(2));
     trial.clients.keepExporting();
-    trial.clients.sendRestrictions();
+    trial.clients.sendLaterTypes();
     trial.clients.endWithReadsPastHotSets();
     try (Script _ = Script.fork(cluster.world, commands::keepVouching);
         storms) {

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * Posts, edits and deletes marked texts, and orders purges. Whenever a data center says that one is
+ * Posts, comments, edits and deletes marked texts, and orders purges. Whenever a data center says that one is
  * done, it searches every byte of that side's disks and archive for the texts deleted before it.
  */
 final class Purges {
@@ -163,7 +163,7 @@ final class Purges {
     long author = AUTHORS + mark;
     List<String> events =
         List.of(
-            app.review(author, 1, text(mark)),
+            mark % 3 == 2 ? app.comment(author, 1, AUTHORS, 1, text(mark)) : app.review(author, 1, text(mark)),
             app.edit(author, 2, 1, text(mark).repeat(3)),
             app.delete(author, 3, 1));
     writes.add(events);

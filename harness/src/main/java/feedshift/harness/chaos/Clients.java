@@ -40,7 +40,7 @@ final class Clients {
   Clients(Recorder recorder, long seed) {
     this.recorder = recorder;
     traffic = new Traffic(seed, System::currentTimeMillis);
-    traffic.sendRestrictions();
+    traffic.sendLaterTypes();
     exports = new Exports(seed);
     watches = new Watches(seed);
     stream = new StreamReader(seed);

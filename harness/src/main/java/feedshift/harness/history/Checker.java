@@ -140,6 +140,8 @@ public final class Checker {
       checkPage(read, top);
     } else if (read.fact instanceof Read.Listing list) {
       checkOrderAndLength(read, list.items(), top);
+    } else if (read.fact instanceof Read.Comments list) {
+      checkOrderAndLength(read, list.items().stream().map(Place::of).toList(), top);
     }
     refreshes.check(read, top, span -> states.check(read, span));
     if (read.exchange.call().isFinal()) {

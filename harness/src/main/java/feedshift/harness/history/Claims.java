@@ -17,12 +17,14 @@ final class Claims {
   private final Ledger ledger;
   private final Read read;
   private final Presence.Known bounds;
-  private final List<Claim> claims = new ArrayList<>();
+  private final Visibility visibility;
+ private final List<Claim> claims = new ArrayList<>();
 
   private Claims(Ledger ledger, Read read, Presence.Known bounds) {
     this.ledger = ledger;
     this.read = read;
     this.bounds = bounds;
+ visibility = new Visibility(ledger, read, read.isPage || read.post != null);
   }
 
   static List<Claim> of(Ledger ledger, Read read, Span span, Presence.Known bounds) {
@@ -30,8 +32,10 @@ final class Claims {
     read.entries.forEach(all::shown);
     if (read.isPage) {
       all.leftOut(span);
+    } else if (read.fact instanceof Read.Comments(Identity post, List<JsonNode> items)) {
+      all.claims.addAll(new CommentClaims(ledger, read, post).list(items, span.cursor()));
     } else if (read.post != null && read.entries.isEmpty()) {
-      all.gone(read.post, read.exchange.reply().status());
+      all.claims.add(all.visibility.gives(read.post, read.exchange.reply().status()));
     } else if (read.fact instanceof Read.Rating rating) {
       all.rated(read.owner, rating);
     } else if (read.fact instanceof Read.Follows pair) {
@@ -41,8 +45,11 @@ final class Claims {
     } else if (read.fact instanceof Read.Totals totals) {
       totals.values().keySet().forEach(key -> all.totalled(key, totals.values()));
     }
+    if (read.hasCommentCounts) {
+      read.entriesAndComments().forEach(all::commented);
+    }
     if (read.hasLikes) {
-      read.entries.forEach(all::liked);
+      read.entriesAndComments().forEach(all::liked);
       read.likers.forEach((post, count) -> all.claims.add(ledger.likers(post).count(count)));
     }
     read.counters.forEach((key, values) -> all.counted(key, values.iterator().next()));
@@ -51,30 +58,17 @@ final class Claims {
 
   private void shown(JsonNode entry) {
     Identity post = Place.of(entry).identity();
-    String text = entry.path("text").asString("");
-    List<Fate> edits = ledger.edits(post);
     List<Fate> matching =
         ledger.versions(post).stream()
             .filter(version -> version.event.matches(entry) && isAskedFor(version.event))
             .toList();
-    claims.add(
-        new Claim(
-            Promise.RIGHT_ENTRIES,
-            () -> "shows post %s with text %s".formatted(post, entry.path("text")),
-            join(deciding(post), edits),
-            state ->
-                matching.stream()
-                    .anyMatch(version ->
-                        maybePresent(version, state)
-                            && state.maybeFirstIs(
-                                edits,
-                                edit -> edit.text().equals(text),
-                                version.event.text().equals(text)))));
+    claims.add(visibility.shows(post, matching, entry.path("text").asString("")));
   }
 
   private boolean isAskedFor(Event post) {
-    return post.type().isPost()
-        && (read.isPage ? read.covers(post) : post.identity().equals(read.post));
+    return read.isPage
+        ? post.type().isPost() && read.covers(post)
+        : post.type().isPostOrComment() && post.identity().equals(read.post);
   }
 
   /** Every post in the page's span that it does not show needs a reason. */
@@ -90,12 +84,7 @@ final class Claims {
         break;
       }
       if (!shown.contains(post.event.place()) && span.mustShow().test(post)) {
-        claims.add(
-            new Claim(
-                Promise.RIGHT_ENTRIES,
-                () -> "leaves out post " + post.event.identity(),
-                deciding(post.event.identity()),
-                state -> maybeAbsent(post, state)));
+        claims.add(visibility.leavesOut(post));
       }
     }
     if (!read.next.isEmpty()) {
@@ -108,24 +97,8 @@ final class Claims {
               state ->
                   below.stream()
                       .filter(span.mayShow())
-                      .anyMatch(post -> read.covers(post.event) && maybePresent(post, state))));
+                      .anyMatch(post -> read.covers(post.event) && visibility.maybePresent(post, state))));
     }
-  }
-
-  private void gone(Identity post, int status) {
-    List<Fate> versions =
-        ledger.versions(post).stream().filter(fate -> fate.event.type().isPost()).toList();
-    claims.add(
-        new Claim(
-            Promise.RIGHT_ENTRIES,
-            () -> "gives " + status,
-            deciding(post),
-            state ->
-                status == 404
-                    ? state.maybeAllOut(versions) || screen(post).mayOmit(state)
-                    : screen(post).mayPass(state)
-                        && state.maybeAnyIn(versions)
-                        && state.maybeAnyIn(ledger.deletes(post))));
   }
 
   private void following(Read.Follows pair) {
@@ -148,6 +121,10 @@ final class Claims {
     if (read.viewer >= 0) {
       claims.add(likers.has(read.viewer, entry.required("liked").booleanValue()));
     }
+  }
+
+  private void commented(JsonNode entry) {
+    claims.add(new CommentClaims(ledger, read, Place.of(entry).identity()).count(entry.required("comments").longValue()));
   }
 
   private void listed(Read.Listing list, Place top) {
@@ -181,8 +158,8 @@ final class Claims {
 
   private void undeleted(CounterKey key, long total) {
     List<Fate> posts =
-        ledger.countedIn(key).stream().filter(post -> maybePresent(post, bounds)).toList();
-    List<Fate> open = posts.stream().filter(post -> maybeAbsent(post, bounds)).toList();
+        ledger.countedIn(key).stream().filter(post -> visibility.maybePresent(post, bounds)).toList();
+    List<Fate> open = posts.stream().filter(post -> visibility.maybeAbsent(post, bounds)).toList();
     long rest = total - (posts.size() - open.size());
     claims.add(
         new Claim(
@@ -190,10 +167,10 @@ final class Claims {
             () ->
                 "the total of %s is %d, where %d to %d can be right"
                     .formatted(key, total, posts.size() - open.size(), posts.size()),
-            open.stream().flatMap(post -> deciding(post.event.identity()).stream()).toList(),
+            open.stream().flatMap(post -> visibility.deciding(post.event.identity()).stream()).toList(),
             state ->
-                rest >= open.stream().filter(post -> !maybeAbsent(post, state)).count()
-                    && rest <= open.stream().filter(post -> maybePresent(post, state)).count()));
+                rest >= open.stream().filter(post -> !visibility.maybeAbsent(post, state)).count()
+                    && rest <= open.stream().filter(post -> visibility.maybePresent(post, state)).count()));
   }
 
   /** Reviews that the bounds decide are counted once, so that the solver tries only the others. */
@@ -202,8 +179,8 @@ final class Claims {
     List<Fate> certain = new ArrayList<>();
     for (Fate review :
         ledger.countedIn(new CounterKey("restaurants", Long.toString(restaurant), "reviews"))) {
-      if (maybePresent(review, bounds)) {
-        (maybeAbsent(review, bounds) ? open : certain).add(review);
+      if (visibility.maybePresent(review, bounds)) {
+        (visibility.maybeAbsent(review, bounds) ? open : certain).add(review);
       }
     }
     open.sort(Comparator.comparingInt(review -> review.event.rating()));
@@ -215,7 +192,7 @@ final class Claims {
             () ->
                 "gives %s, where %d reviews with %d stars are certain and %d are open"
                     .formatted(rating, certain.size(), stars(certain), open.size()),
-            open.stream().flatMap(review -> deciding(review.event.identity()).stream()).toList(),
+            open.stream().flatMap(review -> visibility.deciding(review.event.identity()).stream()).toList(),
             state -> maybeAddUp(open, reviews, stars, state)));
   }
 
@@ -225,8 +202,8 @@ final class Claims {
     List<Fate> open = new ArrayList<>();
     List<Fate> present = new ArrayList<>();
     for (Fate review : candidates) {
-      if (maybePresent(review, state)) {
-        (maybeAbsent(review, state) ? open : present).add(review);
+      if (visibility.maybePresent(review, state)) {
+        (visibility.maybeAbsent(review, state) ? open : present).add(review);
       }
     }
     long more = reviews - present.size();
@@ -274,51 +251,6 @@ final class Claims {
               }
               return fewest <= rest && rest <= most;
             }));
-  }
-
-  private boolean maybePresent(Fate version, Presence.Known state) {
-    Identity post = version.event.identity();
-    Fate winner = ledger.winner(post);
-    return state.maybeIn(version)
-        && (winner == null || winner == version || state.maybeOut(winner))
-        && state.maybeAllOut(ledger.deletes(post))
-        && screen(post).mayPass(state)
-        && (!needsFollow(post)
-            || state.maybeFirstIs(
-                follows(post), event -> event.type() == Event.Type.FOLLOW, false));
-  }
-
-  private boolean maybeAbsent(Fate version, Presence.Known state) {
-    Identity post = version.event.identity();
-    return state.maybeOut(version)
-        || state.maybeAnyIn(ledger.deletes(post))
-        || screen(post).mayOmit(state)
-        || (needsFollow(post)
-            && state.maybeFirstIs(
-                follows(post), event -> event.type() == Event.Type.UNFOLLOW, true))
-        || (ledger.winner(post) != version
-            && ledger.versions(post).stream()
-                .anyMatch(rival -> rival != version && state.maybeIn(rival)));
-  }
-
-  /** Blocks leave ratings and totals as they are. */
-  private Screen screen(Identity post) {
-    return read.isPage || read.post != null ? ledger.screen(read, post.actor()) : Screen.NONE;
-  }
-
-  private boolean needsFollow(Identity post) {
-    return read.isHome && post.actor() != read.owner;
-  }
-
-  private List<Fate> follows(Identity post) {
-    return needsFollow(post) ? ledger.follows(read.owner, post.actor()) : List.of();
-  }
-
-  /** The events that decide whether the answer holds a post. */
-  private List<Fate> deciding(Identity post) {
-    return join(
-        join(ledger.versions(post), ledger.deletes(post)),
-        join(follows(post), screen(post).events()));
   }
 
   static List<Fate> join(List<Fate> first, List<Fate> second) {

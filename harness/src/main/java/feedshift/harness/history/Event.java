@@ -14,6 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param target the restaurant of a post, the user of a follow, or the author of the post named
  * @param postId the id of the post named, if any
+ * @param by who ordered a takedown, or -1
  */
 record Event(
     long actor,
@@ -24,7 +25,7 @@ record Event(
     long postId,
     int rating,
     String text,
-    String url) {
+    String url, long by) {
   enum Type {
     REVIEW,
     PHOTO,
@@ -38,9 +39,9 @@ record Event(
     MUTE,
     UNMUTE,
     BLOCK,
-    UNBLOCK;
+    UNBLOCK, COMMENT, HIDE, UNHIDE;
 
-    private final String word = name().toLowerCase(Locale.ROOT);
+ private final String word = name().toLowerCase(Locale.ROOT);
 
     String word() {
       return word;
@@ -48,6 +49,15 @@ record Event(
 
     boolean isPost() {
       return this == REVIEW || this == PHOTO || this == CHECKIN;
+    }
+
+    /** Whether other events can name it, and it can have a rival. */
+    boolean isPostOrComment() {
+      return isPost() || this == COMMENT;
+    }
+
+    boolean isTakedown() {
+      return this == HIDE || this == UNHIDE;
     }
 
     boolean namesUser() {
@@ -60,12 +70,16 @@ record Event(
 
     /** Whether it turns a switch on. */
     boolean isOn() {
-      return this == LIKE || this == FOLLOW || this == MUTE || this == BLOCK;
+      return this == LIKE || this == FOLLOW || this == MUTE || this == BLOCK || this == HIDE;
     }
 
     boolean changesPost() {
-      return this == EDIT || this == DELETE;
+      return this == EDIT || this == DELETE || isTakedown();
     }
+  }
+
+  Event(long actor, long id, long time, Type type, long target, long postId, int rating, String text, String url) {
+    this(actor, id, time, type, target, postId, rating, text, url, -1);
   }
 
   static List<Event> parseLines(String lines) {
@@ -91,7 +105,7 @@ record Event(
         post.path("id").asLong(0),
         json.path("rating").asInt(0),
         json.path("text").asString(""),
-        json.path("url").asString(""));
+        json.path("url").asString(""), json.path("by").asLong(-1));
   }
 
   /** One of two spellings, which have to mean the same. */
@@ -122,7 +136,10 @@ record Event(
     if (!url.isEmpty()) {
       json.put("url", url);
     }
-    return json.toString();
+    if (by >= 0) {
+ json.putPOJO("by", spell(by, asStrings));
+ }
+ return json.toString();
   }
 
   private static Object spell(long id, boolean asString) {
@@ -136,6 +153,11 @@ record Event(
   /** The post that this event is, or names. */
   Identity post() {
     return type.isPost() ? identity() : new Identity(target, postId);
+  }
+
+  /** The post or comment that this event is, or changes. */
+  Identity owner() {
+    return type.isPostOrComment() ? identity() : post();
   }
 
   Place place() {
@@ -156,15 +178,16 @@ record Event(
       case FOLLOW, UNFOLLOW ->
           List.of(own, new CounterKey("users", Long.toString(target), type.word() + "ed"));
       case EDIT, DELETE -> List.of(own);
-      case MUTE, UNMUTE, BLOCK, UNBLOCK -> List.of();
+      case MUTE, UNMUTE, BLOCK, UNBLOCK, COMMENT, HIDE, UNHIDE -> List.of();
     };
   }
 
-  /** Whether a feed entry shows this post, leaving aside its text. */
+  /** Whether an entry shows this post or comment, leaving aside its text. */
   boolean matches(JsonNode entry) {
     return place().equals(Place.of(entry))
         && type.word().equals(entry.path("type").asString(""))
-        && Long.toString(target).equals(entry.path("restaurant").asString(""))
+        && Long.toString(target).equals(entry.at(type.isPost() ? "/restaurant" : "/post/author").asString(""))
+        && postId == entry.at("/post/id").asLong(0)
         && rating == entry.path("rating").asInt(0)
         && url.equals(entry.path("url").asString(""));
   }

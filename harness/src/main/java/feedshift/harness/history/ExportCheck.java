@@ -96,7 +96,7 @@ final class ExportCheck {
             .map(Event::post)
             .collect(Collectors.toSet());
     for (Event rest : erased) {
-      if (!deleted.contains(rest.post())) {
+      if (!deleted.contains(rest.owner())) {
         score.broken(
             Promise.WHOLE_EXPORTS, export, "has an erased event, but not its delete: " + rest);
       }

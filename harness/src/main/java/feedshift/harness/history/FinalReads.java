@@ -21,7 +21,8 @@ public final class FinalReads {
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
   private int out;
 
-  FinalReads(List<Identity> posts, boolean readsViews, boolean hasRestrictions) {
+  FinalReads(World world, boolean readsViews) {
+ List<Identity> posts = world.posts();
     add(ALL_USERS_AND_RESTAURANTS);
     for (long user : World.USERS) {
       add("/v1/users/" + user + "/feed?limit=200");
@@ -44,14 +45,15 @@ public final class FinalReads {
     if (readsViews) {
       ViewReads.ofEverything(posts).forEach(this::add);
     }
-    for (int i = 0; hasRestrictions && i < World.USERS.size(); i++) {
+    for (int i = 0; world.hasLaterTypes() && i < World.USERS.size(); i++) {
       long user = World.USERS.get(i);
       add("/v1/users/" + user + "/mutes?limit=2");
       add("/v1/users/" + user + "/blocks");
       long restaurant = World.RESTAURANTS.get(i % World.RESTAURANTS.size());
       add("/v1/restaurants/" + restaurant + "/feed?limit=20&viewer=" + user);
     }
-    add(Call.EXPORT_PATH);
+    CommentReads.ofEverything(world.commented()).forEach(this::add);
+ add(Call.EXPORT_PATH);
   }
 
   /** A hot set can hide a wrong store, so this has every post read from the stores too. */

@@ -22,7 +22,9 @@ final class Ledger {
   private final Map<Identity, List<Fate>> versions = new HashMap<>();
   private final Map<Identity, List<Fate>> edits = new HashMap<>();
   private final Map<Identity, List<Fate>> deletes = new HashMap<>();
-  private final Map<Pair, List<Fate>> follows = new HashMap<>();
+  private final Map<Identity, List<Fate>> comments = new HashMap<>();
+ private final Map<Identity, List<Fate>> takedowns = new HashMap<>();
+ private final Map<Pair, List<Fate>> follows = new HashMap<>();
   private final Map<Identity, Map<Long, List<Fate>>> likes = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> followers = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> following = new HashMap<>();
@@ -50,7 +52,9 @@ final class Ledger {
       event.counters().forEach(key -> add(counted, key, fate));
       switch (event.type()) {
         case REVIEW, PHOTO, CHECKIN -> posts.add(fate);
-        case EDIT -> add(edits, event.post(), fate);
+        case COMMENT -> add(comments, event.post(), fate);
+ case HIDE, UNHIDE -> add(takedowns, event.post(), fate);
+ case EDIT -> add(edits, event.post(), fate);
         case DELETE -> add(deletes, event.post(), fate);
         case FOLLOW, UNFOLLOW -> add(follows, new Pair(event.actor(), event.target()), fate);
         case MUTE, UNMUTE ->
@@ -72,6 +76,7 @@ final class Ledger {
         Comparator.comparing(fate -> fate.event.place(), Comparator.reverseOrder());
     posts.sort(newestFirst);
     edits.values().forEach(list -> list.sort(newestFirst));
+ takedowns.values().forEach(list -> list.sort(newestFirst));
     follows.values().forEach(list -> list.sort(newestFirst));
     Stream.of(likes.values(), mutes.values(), blocks.values())
         .flatMap(Collection::stream)
@@ -106,6 +111,21 @@ final class Ledger {
 
   List<Fate> deletes(Identity post) {
     return deletes.getOrDefault(post, List.of());
+  }
+
+  /** Every content that was sent as a comment on a post. */
+  List<Fate> commentsOn(Identity post) {
+    return comments.getOrDefault(post, List.of());
+  }
+
+  /** A post's hides and unhides, highest first. */
+  List<Fate> takedowns(Identity post) {
+    return takedowns.getOrDefault(post, List.of());
+  }
+
+  /** The hides of all posts. */
+  Stream<Fate> hides() {
+    return takedowns.values().stream().flatMap(List::stream).filter(fate -> fate.event.type().isOn());
   }
 
   /** A pair's follows and unfollows, highest first. */

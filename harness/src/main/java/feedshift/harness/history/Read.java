@@ -1,5 +1,6 @@
 package feedshift.harness.history;
 
+import java.util.Objects;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -34,6 +35,9 @@ final class Read {
    */
   record Listing(String name, long post, List<Place> items) implements Fact {}
 
+  /** A page of the comments on a post. */
+  record Comments(Identity post, List<JsonNode> items) implements Fact {}
+
   record Totals(Map<CounterKey, Long> values) implements Fact {}
 
   private static final List<String> LISTS =
@@ -64,10 +68,11 @@ final class Read {
   final String newerThan;
   final boolean isPage;
   final boolean hasLikes;
+ final boolean hasCommentCounts;
   final boolean isHome;
   final boolean isRestaurant;
 
-  /** The post asked for, if one was. */
+  /** The post that was asked for, or whose comments were, if any. */
   final @Nullable Identity post;
 
   final List<JsonNode> entries = new ArrayList<>();
@@ -107,7 +112,9 @@ final class Read {
     boolean isFollows = parts.contains("follows");
     boolean isList = LISTS.contains(parts.getLast());
     isPage = parts.size() == 3 && !isCounters && !isRating && !isList;
-    hasLikes = query.containsKey("include");
+    boolean isComments = parts.getLast().equals("comments");
+ hasLikes = query.getOrDefault("include", "").contains("likes");
+ hasCommentCounts = query.getOrDefault("include", "").contains("comments");
     isRestaurant = parts.getFirst().equals("restaurants");
     isHome = isPage && !isRestaurant && parts.getLast().equals("feed");
     viewer =
@@ -118,10 +125,10 @@ final class Read {
     cursor = query.getOrDefault("cursor", "");
     newerThan = query.getOrDefault("newer_than", "");
     post =
-        parts.size() == 4 && !isFollows ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
+        isComments || (parts.size() == 4 && !isFollows) ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
 
     int status = exchange.reply().status();
-    if (isRefused || (post != null && (status == 404 || status == 410))) {
+    if (isRefused || (post != null && (status == 404 || status == 410 || status == 451))) {
       next = "";
       top = "";
       fact = null;
@@ -132,7 +139,7 @@ final class Read {
     }
     JsonNode body = exchange.reply().json();
     next =
-        (isPage || isList) && !body.required("next").isNull()
+        (isPage || isList || isComments) && !body.required("next").isNull()
             ? body.required("next").stringValue()
             : "";
     top =
@@ -145,6 +152,12 @@ final class Read {
     }
     if (isFollows) {
       fact = new Follows(Long.parseLong(parts.get(3)), body.required("follows").booleanValue());
+      return;
+    }
+    if (isComments) {
+      List<JsonNode> items = body.required("items").valueStream().toList();
+      items.forEach(this::checkIncluded);
+      fact = new Comments(Objects.requireNonNull(post), items);
       return;
     }
     if (isList) {
@@ -167,6 +180,10 @@ final class Read {
     } else {
       addBatch(query, body);
     }
+  }
+
+  List<JsonNode> entriesAndComments() {
+    return fact instanceof Comments list ? list.items() : entries;
   }
 
   /** Whether a post is one that this page's feed could hold, follows aside. */
@@ -217,21 +234,30 @@ final class Read {
     }
   }
 
-  private void addEntry(JsonNode entry) {
-    entries.add(entry);
+  private void checkIncluded(JsonNode entry) {
     if (entry.has("likers") != hasLikes || entry.has("liked") != (hasLikes && viewer >= 0)) {
       throw new IllegalArgumentException("an entry's fields about likes are not those asked for");
     }
+    if (entry.has("comments") != hasCommentCounts) {
+      throw new IllegalArgumentException("an entry's number of comments is missing, or not asked for");
+    }
+  }
+
+  private void addEntry(JsonNode entry) {
+    entries.add(entry);
+    checkIncluded(entry);
     Identity identity = Place.of(entry).identity();
     JsonNode sets = entry.required("counters");
     List<String> postTypes = CounterKey.namesOf("restaurants");
     addCounters("posts", identity.toString(), CounterKey.namesOf("posts"), sets.required("post"));
     addCounters("users", Long.toString(identity.actor()), postTypes, sets.required("author"));
-    addCounters(
+    if (!entry.required("type").asString().equals("comment")) {
+      addCounters(
         "restaurants",
         entry.required("restaurant").stringValue(),
         postTypes,
         sets.required("restaurant"));
+    }
   }
 
   private void addCounters(String kind, String subject, List<String> names, JsonNode values) {

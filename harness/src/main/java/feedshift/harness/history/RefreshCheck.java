@@ -53,7 +53,7 @@ final class RefreshCheck {
   /**
    * Whether a 410 is due. A refresh's first page may get one if its feed outgrew a {@code top}
    * while a data center was behind, and a later page if the reader may have unfollowed, muted or
-   * blocked someone, or been blocked, since the first.
+   * blocked someone, or been blocked, or any post may have been taken down, since the first.
    */
   boolean mayBeToldToReload(Exchange refusal) {
     Call call = refusal.call();
@@ -71,8 +71,7 @@ final class RefreshCheck {
     Exchange first = chain.first.exchange;
     // If a loss has voided the real first page, that was a later one, in either data center.
     boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
-    return World.USERS.stream()
-        .flatMap(user -> removals(chain.origin, user))
+    return Stream.concat(ledger.hides(), World.USERS.stream().flatMap(user -> removals(chain.origin, user)))
         .anyMatch(fate ->
             fate.firstOffered() <= refusal.end()
                 && (isFirstKnown
@@ -222,7 +221,7 @@ final class RefreshCheck {
     private boolean wasInFirstPagesState(Fate post, Read page) {
       return Stream.of(
               ledger.versions(post.event.identity()),
-              follows(origin, post),
+              ledger.takedowns(post.event.identity()), follows(origin, post),
               ledger.screen(origin, post.event.actor()).events())
           .flatMap(List::stream)
           .allMatch(fate ->

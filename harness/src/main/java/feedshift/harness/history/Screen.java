@@ -3,7 +3,7 @@ package feedshift.harness.history;
 import java.util.List;
 
 /**
- * The model of the mutes and blocks that may keep one user out of one answer.
+ * The model of the mutes, blocks or takedowns that may keep a user or a post out of one answer.
  *
  * @param switches each one's events, highest first
  */

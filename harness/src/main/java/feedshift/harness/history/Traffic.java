@@ -60,11 +60,9 @@ public final class Traffic {
     readsViews = true;
   }
 
-  /**
-   * Adds mutes and blocks, which need a cluster of release 0.11.0, and the reads that show them.
-   */
-  public void sendRestrictions() {
-    world.addRestrictions();
+  /** Adds the events that need a cluster's newest version, and the reads that show them. */
+  public void sendLaterTypes() {
+    world.addLaterTypes();
   }
 
   /** About three calls in ten are writes. */
@@ -95,7 +93,7 @@ public final class Traffic {
 
   /** To run once every write is answered, no fault is left and ten more seconds have passed. */
   public FinalReads finalReads() {
-    return new FinalReads(world.posts(), readsViews, world.hasRestrictions());
+    return new FinalReads(world, readsViews);
   }
 
   public void answered(Exchange exchange) {
@@ -147,7 +145,7 @@ public final class Traffic {
       return newWrite();
     } else if (dice < 30 && mayWrite) {
       Event past = world.pastEvent();
-      return write(dc, List.of(past.type().isPost() && oneIn(2) ? world.rivalOf(past) : past));
+      return write(dc, List.of(past.type().isPostOrComment() && oneIn(2) ? world.rivalOf(past) : past));
     } else if (dice < 42) {
       return sessionCall(dc, mayWrite);
     } else if (dice < 45) {
@@ -174,7 +172,7 @@ public final class Traffic {
       events.add(world.invalidEvent(World.USERS.get(user)));
     } else if (oneIn(20)) {
       urgent.add(write(oneIn(4) ? dc : 1 - dc, events));
-    } else if (events.getFirst().type().isPost() && oneIn(10)) {
+    } else if (events.getFirst().type().isPostOrComment() && oneIn(10)) {
       urgent.add(write(oneIn(4) ? dc : 1 - dc, List.of(world.rivalOf(events.getFirst()))));
     }
     return write(dc, events);
@@ -225,9 +223,36 @@ public final class Traffic {
   }
 
   private String readShowing(Event event, long viewer) {
+    if (!world.hasLaterTypes()) {
+      return readOfPosts(event, viewer);
+    }
+    Event comment = world.commentOf(event);
+    if (comment == null) {
+      boolean lists = !event.type().namesUser() && oneIn(12);
+      String path = lists ? commentsOn(event.post(), viewer) : readOfPosts(event, viewer);
+      return oneIn(5) ? CommentReads.withCounts(path) : path;
+    }
+    String path =
+        switch (random.nextInt(6)) {
+          case 0 -> withViewer(comment.identity().path(), viewer);
+          case 1, 2 -> readOfPosts(comment, viewer);
+          default -> commentsOn(comment.post(), viewer);
+        };
+    return oneIn(4) ? path : CommentReads.withCounts(path);
+  }
+
+  private String commentsOn(Identity post, long viewer) {
+    String path = withViewer(CommentReads.listOf(post, random), viewer);
+    return readsViews && oneIn(4) ? ViewReads.withLikes(path) : path;
+  }
+
+  private static String withViewer(String path, long viewer) {
+    return viewer < 0 ? path : with(path, "viewer=" + viewer);
+  }
+
+  private String readOfPosts(Event event, long viewer) {
     if (readsViews && oneIn(3)) {
-      String path = ViewReads.readOf(event, random);
-      return viewer < 0 ? path : with(path, "viewer=" + viewer);
+      return withViewer(ViewReads.readOf(event, random), viewer);
     }
     String path = plainReadOf(event, viewer);
     return readsViews && oneIn(2) ? ViewReads.withLikes(path) : path;
@@ -250,7 +275,7 @@ public final class Traffic {
       return "/v1/users/" + (viewer >= 0 ? viewer : event.actor()) + "/follows/" + event.target();
     } else if (event.type().namesUser()) {
       path = "/v1/counters?users=" + event.actor() + "," + event.target();
-    } else if ((event.type() == Event.Type.REVIEW || event.type() == Event.Type.DELETE)
+    } else if ((event.type() == Event.Type.REVIEW || event.type() == Event.Type.DELETE || event.type().isTakedown())
         && oneIn(3)) {
       path = "/v1/restaurants/" + world.restaurantOf(event.post()) + "/rating";
     } else if (dice < 7) {
@@ -259,8 +284,8 @@ public final class Traffic {
       path = "/v1/restaurants/" + event.target() + (oneIn(5) ? "/counters" : "/feed" + limit);
     } else {
       path = "/v1/users/" + event.post().actor() + "/posts" + limit;
-    }
-    return viewer < 0 ? path : with(path, "viewer=" + viewer);
+ }
+ return withViewer(path, viewer);
   }
 
   /** Each event is in two counters on different shards, so this read shows a torn snapshot. */

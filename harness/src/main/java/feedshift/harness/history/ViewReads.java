@@ -14,7 +14,7 @@ final class ViewReads {
   private static final String ALL_TOTALS =
       FinalReads.ALL_USERS_AND_RESTAURANTS.replace("counters", "totals");
   private static final Pattern TAKES_LIKES =
-      Pattern.compile(".*/(feed|posts(/\\d+)?|v1/counters)(\\?.*)?");
+      Pattern.compile(".*/(feed|posts(/\\d+)?|comments|v1/counters)(\\?.*)?");
   private static final Pattern NEEDS_LIKES = Pattern.compile(".*(/likers|" + INCLUDE_LIKES + ").*");
   private static final Pattern NEEDS_GRAPH = Pattern.compile(".*/(followers|following|totals).*");
 

@@ -1,5 +1,8 @@
 package feedshift.harness.history;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,8 +48,9 @@ final class World {
           Event.Type.FOLLOW,
           Event.Type.UNFOLLOW);
 
-  private static final List<Event.Type> RESTRICTIONS =
-      Arrays.stream(Event.Type.values()).filter(Event.Type::isRestriction).toList();
+  /** The same for the types that a cluster takes only once it has a later version. */
+  private static final List<Event.Type> LATER_MIX = List.of(Event.Type.MUTE, Event.Type.UNMUTE, Event.Type.BLOCK, Event.Type.UNBLOCK,
+     Event.Type.COMMENT, Event.Type.COMMENT, Event.Type.COMMENT, Event.Type.COMMENT, Event.Type.COMMENT, Event.Type.HIDE, Event.Type.HIDE, Event.Type.UNHIDE, Event.Type.UNHIDE);
 
   private final SplittableRandom random;
   private final LongSupplier unixMillis;
@@ -63,7 +67,13 @@ final class World {
   /** For each user, the other user of each follow, mute or block that involves them. */
   private final Map<Long, List<Long>> named = new HashMap<>();
 
-  private boolean restricts;
+  private final Map<Identity, Event> comments = new HashMap<>();
+  private final Set<Identity> commented = new LinkedHashSet<>();
+
+  /** For each author, the post of their last takedown. */
+  private final Map<Long, Identity> lastTakenDown = new HashMap<>();
+
+  private boolean hasLaterTypes;
   private int texts;
   private boolean hasSpell;
 
@@ -81,13 +91,26 @@ final class World {
     return IntStream.range(0, count).mapToObj(World::id).toList();
   }
 
-  /** From now on some events are mutes and blocks, or their ends. */
-  void addRestrictions() {
-    restricts = true;
+  /** From now on some events are mutes, blocks, comments and takedowns. */
+  void addLaterTypes() {
+    hasLaterTypes = true;
   }
 
-  boolean hasRestrictions() {
-    return restricts;
+  boolean hasLaterTypes() {
+    return hasLaterTypes;
+  }
+
+  /** The comment that an event is or changes, if any. */
+  @Nullable Event commentOf(Event event) {
+    if (event.type() == Event.Type.COMMENT) {
+      return event;
+    }
+    return event.type().isPost() || event.type().changesPost() ? comments.get(event.owner()) : null;
+  }
+
+  /** Every post and comment that a comment has named. */
+  Set<Identity> commented() {
+    return commented;
   }
 
   /** Mostly someone with whom the user has a past, so that a pair's switches meet. */
@@ -107,13 +130,15 @@ final class World {
   }
 
   Event newEvent(long actor) {
-    Event.Type type = restricts && random.nextInt(8) == 0 ? any(RESTRICTIONS) : any(MIX);
+    Event.Type type = hasLaterTypes && random.nextInt(3) == 0 ? any(LATER_MIX) : any(MIX);
     Event event =
         switch (type) {
           case REVIEW, PHOTO, CHECKIN -> newPost(actor, type);
           case LIKE, UNLIKE -> about(actor, type, postOf(any(USERS)));
           case EDIT, DELETE -> about(actor, type, postOf(actor));
-          case FOLLOW, UNFOLLOW ->
+          case COMMENT -> newComment(actor);
+ case HIDE, UNHIDE -> newTakedown(actor, type);
+ case FOLLOW, UNFOLLOW ->
               new Event(actor, nextId(actor), time(), type, otherThan(actor, USERS), 0, 0, "", "");
           case MUTE, UNMUTE, BLOCK, UNBLOCK ->
               new Event(actor, nextId(actor), time(), type, acquaintanceOf(actor), 0, 0, "", "");
@@ -134,8 +159,14 @@ final class World {
     return about(actor, Event.Type.DELETE, postOf(otherThan(actor, USERS)));
   }
 
-  /** The same post's identity with other content. */
+  /** The identity of a post or a comment with other content, which may be of the other kind. */
   Event rivalOf(Event post) {
+    if (post.type() == Event.Type.COMMENT || (hasLaterTypes && random.nextInt(4) == 0)) {
+      long time = random.nextBoolean() ? post.time() : time();
+      return post.type() == Event.Type.COMMENT && random.nextInt(3) == 0
+          ? new Event(post.actor(), post.id(), time, Event.Type.CHECKIN, any(RESTAURANTS), 0, 0, text(), "")
+          : comment(post.identity(), time, random.nextBoolean() ? post.post() : mostlyRecent(posts));
+    }
     return new Event(
         post.actor(),
         post.id(),
@@ -161,7 +192,7 @@ final class World {
     return mostlyRecent(events);
   }
 
-  /** Every post that was sent or named. */
+  /** Every post and comment that was sent or named. */
   List<Identity> posts() {
     return posts;
   }
@@ -191,6 +222,30 @@ final class World {
         review ? 1 + random.nextInt(5) : 0,
         review || random.nextBoolean() ? text() : "",
         type == Event.Type.PHOTO ? "https://photos.example/" + id : "");
+  }
+
+  /** Most go to what two users have written, so that some lists take several pages. */
+  private Event newComment(long actor) {
+    Identity post = postOf(any(random.nextInt(3) == 0 ? USERS : USERS.subList(0, 2)));
+    Identity own = announce(actor);
+    announced.remove(actor);
+    return comment(own, time(), post);
+  }
+
+  private Event comment(Identity own, long time, Identity post) {
+    Event comment = new Event(own.actor(), own.id(), time, Event.Type.COMMENT, post.actor(), post.id(), 0, text(), "");
+    comments.put(own, comment);
+    commented.add(post);
+    return comment;
+  }
+
+  /** Most name the same post as the author's last one, so that hides and unhides meet. */
+  private Event newTakedown(long actor, Event.Type type) {
+    Identity last = lastTakenDown.get(actor);
+    Identity post = last != null && random.nextInt(type.isOn() ? 2 : 6) > 0 ? last : postOf(actor);
+    lastTakenDown.put(actor, post);
+    long by = random.nextBoolean() ? any(USERS) : -1;
+    return new Event(actor, nextId(actor), time(), type, actor, post.id(), 0, "", "", by);
   }
 
   private Event about(long actor, Event.Type type, Identity post) {

@@ -213,6 +213,34 @@ class CheckerTest {
   }
 
   @Test
+  void aHiddenPostShownAndAnUnhiddenOneRefused() {
+    save(EAST, P, new Event(1, 4, 500, Event.Type.HIDE, 1, 10, 0, "", "", 9));
+    read(EAST, POSTS + "?viewer=1");
+    add(Call.get(EAST, P.post().path() + "?viewer=1"), reply(451, "{}"));
+    expect();
+    read(EAST, POSTS + "?viewer=1", P);
+    expect(OWN_WRITES);
+    exchanges.removeLast();
+    save(EAST, new Event(1, 5, 500, Event.Type.UNHIDE, 1, 10, 0, "", ""));
+    add(Call.get(EAST, P.post().path() + "?viewer=1"), reply(451, "{}"));
+    expect(OWN_WRITES);
+  }
+
+  @Test
+  void aCommentLeftOutOrMiscounted() {
+    String list = P.post().path() + "/comments?include=comments&viewer=2";
+    String page = "{\"items\":[{\"id\":\"4\",\"author\":\"2\",\"time\":500,\"text\":\"c\",\"comments\":%d}],\"next\":null}";
+    save(EAST, P, new Event(2, 4, 500, Event.Type.COMMENT, 1, 10, 0, "c", ""));
+    add(Call.get(EAST, list), reply(200, page.formatted(0)));
+    expect();
+    add(Call.get(EAST, list), reply(200, page.formatted(1)));
+    expect(RIGHT_ENTRIES);
+    exchanges.removeLast();
+    add(Call.get(EAST, list), reply(200, "{\"items\":[],\"next\":null}"));
+    expect(OWN_WRITES);
+  }
+
+  @Test
   void aViewerMaySeeOwnWritesFirst() {
     save(EAST, P);
     read(EAST, POSTS + "?viewer=1", P);

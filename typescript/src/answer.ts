@@ -83,7 +83,7 @@ export class Answer {
   /** A proxy's 404, or that for a wrong path, says nothing about the post. */
   saysPostIsAbsent(): boolean {
     return (
-      (this.status === 404 || this.status === 410) &&
+      [404, 410, 451].includes(this.status) &&
       this.headers.has(SESSION_HEADER) &&
       this.refusal().message !== "there is no such path"
     );

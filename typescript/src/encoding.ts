@@ -8,7 +8,7 @@ export interface Line {
 }
 
 const UTF8 = new TextEncoder();
-const ID_FIELDS = new Set(["id", "actor", "author", "restaurant", "user"]);
+const ID_FIELDS = new Set(["id", "actor", "author", "restaurant", "user", "by"]);
 
 /** An id's one spelling. It throws for a number that may have lost digits, and so be another's. */
 export function digits(id: Id, name = "an id"): string {

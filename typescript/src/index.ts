@@ -5,6 +5,7 @@ import { held, Session, type SessionOptions } from "./session.js";
 import { type Options, Transport } from "./transport.js";
 import type { Id, StreamOptions, StreamPage } from "./types.js";
 
+export type { Comments } from "./comments.js";
 export { FeedshiftError, RefusedError, UnavailableError } from "./errors.js";
 export type { Feed, Refresh } from "./feed.js";
 export type { PageOptions } from "./paging.js";

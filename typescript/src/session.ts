@@ -1,4 +1,5 @@
 import { type Answer, SESSION_HEADER } from "./answer.js";
+import { Comments } from "./comments.js";
 import { digits, joined, lineOf, postKey, withQuery } from "./encoding.js";
 import { conflict } from "./errors.js";
 import { Feed } from "./feed.js";
@@ -7,6 +8,7 @@ import type { PageOptions, Query } from "./paging.js";
 import { historyIn, type RefusedTokens } from "./refused-tokens.js";
 import type { Transport } from "./transport.js";
 import type {
+  Comment,
   Counters,
   Entry,
   Event,
@@ -29,6 +31,8 @@ export interface SessionOptions {
   token?: string | null;
   /** Gives each entry its `likers` and `liked`, and a post's counters `likers`. It needs the view `likes`. */
   includeLikes?: boolean;
+  /** Gives each entry and each comment its number of `comments`. */
+  includeComments?: boolean;
 }
 
 /** A cookie can hold anything, and the gateway must be the one to judge it. */
@@ -45,6 +49,7 @@ export function held(token: string): HeldToken {
 export class Session {
   private readonly viewer?: string;
   private readonly forEntries: Query;
+  private readonly forCounters: Query;
   private state: HeldToken;
   private behind = 0;
   private lastCall: Promise<unknown> = Promise.resolve();
@@ -52,10 +57,13 @@ export class Session {
   constructor(
     private readonly transport: Transport,
     private readonly refused: RefusedTokens,
-    { viewer, token, includeLikes }: SessionOptions,
+    { viewer, token, includeLikes, includeComments }: SessionOptions,
   ) {
     this.viewer = viewer === undefined ? undefined : digits(viewer, "viewer");
-    this.forEntries = includeLikes ? { include: "likes" } : {};
+    this.forCounters = includeLikes ? { include: "likes" } : {};
+    this.forEntries = includeComments
+      ? { include: includeLikes ? "likes,comments" : "comments" }
+      : this.forCounters;
     this.state = held(token ?? "");
   }
 
@@ -119,18 +127,32 @@ export class Session {
     return this.feed(`/v1/restaurants/${digits(restaurant)}/feed`, options);
   }
 
-  /** A post, or null if it is unknown or deleted. */
+  /** A post, or null if it is unknown, deleted or taken down. */
   async post(post: PostId): Promise<Entry | null> {
-    const answer = await this.read(pathOf(post), this.forEntries);
-    return answer.saysPostIsAbsent() ? null : answer.expect();
+    return ifPost(await this.readOne(post));
   }
 
-  /** Up to 200 posts from one snapshot, in the given order. An unknown or deleted one is null. */
+  /** The same for a comment. */
+  async comment(comment: PostId): Promise<Comment | null> {
+    const found = await this.readOne(comment);
+    return found?.type === "comment" ? found : null;
+  }
+
+  /**
+   * The comments on a post, or the direct replies to a comment. A page throws a `RefusedError` with
+   * status 404 if the post is unknown, 410 if it is deleted, and 451 if it is taken down.
+   */
+  comments(post: PostId, options?: PageOptions): Comments {
+    const path = `${pathOf(post)}/comments`;
+    return new Comments((query) => this.read(path, { ...this.forEntries, ...query }), options);
+  }
+
+  /** Up to 200 posts from one snapshot, in the given order. One that is not shown is null. */
   async posts(posts: readonly PostId[]): Promise<(Entry | null)[]> {
     const keys = posts.map(postKey);
     const answer = await this.read("/v1/posts", { ...this.forEntries, ids: keys.join(",") });
-    const found = answer.expect<{ posts: Record<string, Entry | null> }>().posts;
-    return keys.map((key) => found[key] ?? null);
+    const found = answer.expect<{ posts: Record<string, Found> }>().posts;
+    return keys.map((key) => ifPost(found[key] ?? null));
   }
 
   async rating(restaurant: Id): Promise<Rating> {
@@ -183,12 +205,17 @@ export class Session {
     return (await this.read("/v1/totals", query)).expect();
   }
 
+  private async readOne(post: PostId): Promise<Found> {
+    const answer = await this.read(pathOf(post), this.forEntries);
+    return answer.saysPostIsAbsent() ? null : answer.expect();
+  }
+
   private queryOf(subjects: Subjects): Query {
     return {
       users: joined(subjects.users),
       restaurants: joined(subjects.restaurants),
       posts: subjects.posts?.map(postKey).join(","),
-      ...this.forEntries,
+      ...this.forCounters,
     };
   }
 
@@ -232,6 +259,13 @@ export class Session {
   private keepToken(answer: Answer): void {
     this.state = this.state.renewed(answer.headers.get(SESSION_HEADER) ?? this.state.text);
   }
+}
+
+/** What the cluster has under a post's identity. */
+type Found = Entry | (Comment & { type: "comment" }) | null;
+
+function ifPost(found: Found): Entry | null {
+  return found?.type === "comment" ? null : found;
 }
 
 function pathOf(post: PostId): string {

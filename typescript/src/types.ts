@@ -12,7 +12,8 @@ export type Event = { id: Id; actor: Id; time: Date | number | string } & (
   | { type: "photo"; restaurant: Id; url: string; text?: string }
   | { type: "checkin"; restaurant: Id; text?: string }
   | { type: "like" | "unlike" | "delete"; post: PostId }
-  | { type: "edit"; post: PostId; text: string }
+  | { type: "edit" | "comment"; post: PostId; text: string }
+  | { type: "hide" | "unhide"; post: PostId; by?: Id }
   | { type: "follow" | "unfollow" | "mute" | "unmute" | "block" | "unblock"; user: Id }
 );
 
@@ -68,6 +69,20 @@ export interface Entry {
   likers?: number;
   /** Whether the viewer is one of them. */
   liked?: boolean;
+  /** How many comments it has, if the session includes comments. */
+  comments?: number;
+}
+
+/** A comment with its current text. It can stand wherever a {@link PostId} is wanted. */
+export interface Comment extends Pick<Entry, "id" | "author" | "time" | "likers" | "liked" | "comments"> {
+  text: string;
+  /** What it is about. That post's own list leaves this out. */
+  post?: { author: string; id: string };
+}
+
+export interface CommentPage {
+  items: Comment[];
+  next: string | null;
 }
 
 /** A user in a list, with the time of their like or follow. */
@@ -127,6 +142,8 @@ export interface SavedEvent {
   text?: string;
   /** A hash that stands in place of the text and the URL, once those are erased. */
   erased?: string;
+  /** Who ordered a hide or an unhide, if it says so. */
+  by?: string;
 }
 
 export interface StreamOptions {

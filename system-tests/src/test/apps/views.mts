@@ -39,3 +39,15 @@ for (const list of [session.mutes(2), session.blocks(2)]) {
     console.log(`restricted ${user}`);
   }
 }
+const talker = new Feedshift({ gateways: [url], token }).session({ viewer: 5, includeComments: true });
+await talker.saveAll([
+  { actor: 5, id: 1, time, type: "comment", post, text: "Agreed" },
+  { actor: 5, id: 2, time, type: "comment", post: { author: 5, id: 1 }, text: "Still" },
+  { actor: 5, id: 3, time, type: "comment", post, text: "Spam" },
+  { actor: 5, id: 4, time, type: "hide", post: { author: 5, id: 3 }, by: 9n },
+]);
+for await (const comment of talker.comments(post)) {
+  console.log(`${comment.text}: ${comment.comments} reply`);
+}
+const reply = await talker.comment({ author: 5, id: 2 });
+console.log(`${reply?.post?.author} ${await talker.comment({ author: 5, id: 3 })}`);

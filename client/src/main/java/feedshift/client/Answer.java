@@ -34,6 +34,14 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
     }
   }
 
+  static <T> T convert(JsonNode part, Class<T> type) {
+    try {
+      return JSON.treeToValue(part, type);
+    } catch (JacksonException e) {
+      throw new FeedshiftException("the answer is not Feedshift's", e);
+    }
+  }
+
   /** The body of a 200; anything else is thrown. */
   <T> T expect(Class<T> type) {
     if (status != 200) {
@@ -83,7 +91,7 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
 
   /** A proxy's 404, or that for a wrong path, says nothing about the post. */
   boolean saysPostIsAbsent() {
-    return (status == 404 || status == 410)
+    return (status == 404 || status == 410 || status == 451)
         && headers.firstValue(Transport.SESSION_HEADER).isPresent()
         && !problem().path("detail").asString("").equals("there is no such path");
   }

@@ -67,14 +67,32 @@ public final class Event {
       return new Event(about("unlike", post));
     }
 
-    /** Changes the text of one of the actor's own posts. */
+    /** Comments on a post, or replies to a comment. */
+    public Event comment(PostId post, String text) {
+      return new Event(about("comment", post).put("text", text));
+    }
+
+    /** Changes the text of one of the actor's own posts or comments. */
     public Event edit(long postId, String text) {
       return new Event(about("edit", new PostId(actor, postId)).put("text", text));
     }
 
-    /** Deletes one of the actor's own posts, for good. */
+    /** Deletes one of the actor's own posts or comments, for good. */
     public Event delete(long postId) {
       return new Event(about("delete", new PostId(actor, postId)));
+    }
+
+    /**
+     * Takes one of the actor's posts or comments down, until an {@link #unhide}.
+     *
+     * @param by who ordered it, which exports and the stream keep
+     */
+    public Event hide(long postId, @Nullable Long by) {
+      return new Event(about("hide", new PostId(actor, postId)).put("by", by));
+    }
+
+    public Event unhide(long postId, @Nullable Long by) {
+      return new Event(about("unhide", new PostId(actor, postId)).put("by", by));
     }
 
     public Event follow(long user) {

@@ -1,5 +1,6 @@
 package feedshift.client;
 
+import tools.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,7 +24,7 @@ public final class Session {
 
   record Follows(boolean follows) {}
 
-  record PostBatch(Map<String, @Nullable Entry> posts) {}
+  
 
   private final Transport transport;
   private final RefusedTokens refused;
@@ -31,7 +32,8 @@ public final class Session {
   private volatile HeldToken token;
   private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
-  private volatile String included = "";
+  private volatile boolean includesLikes;
+ private volatile boolean includesComments;
   private volatile Duration behind = Duration.ZERO;
 
   Session(Transport transport, HeldToken token) {
@@ -52,12 +54,25 @@ public final class Session {
    * the viewer does. It needs the view likes.
    */
   public Session includeLikes() {
-    included = "&include=likes";
+    includesLikes = true;
+    return this;
+  }
+
+  /** Has each entry and each comment say how many comments it has. */
+  public Session includeComments() {
+    includesComments = true;
     return this;
   }
 
   String included() {
-    return included;
+    if (includesComments) {
+      return includesLikes ? "&include=likes,comments" : "&include=comments";
+    }
+    return includedInCounters();
+  }
+
+  private String includedInCounters() {
+    return includesLikes ? "&include=likes" : "";
   }
 
   /** The state of this session, to keep in a cookie and pass to {@link Feedshift#resume}. */
@@ -118,18 +133,44 @@ public final class Session {
         this, "/v1/restaurants/" + restaurant + "/feed", RefusedTokens.ANYONE, PAGE_SIZE, null);
   }
 
-  /** A post, unless it is unknown or deleted. */
+  /** A post, unless it is unknown, deleted or taken down. */
   public Optional<Entry> post(PostId post) {
-    Answer answer = read("/v1/users/" + post.author() + "/posts/" + post.id(), included);
-    return answer.saysPostIsAbsent() ? Optional.empty() : Optional.of(answer.expect(Entry.class));
+    return readOne(post).filter(found -> !isComment(found)).map(found -> Answer.convert(found, Entry.class));
   }
 
-  /** Up to 200 posts from one snapshot, in the given order, less the unknown and deleted ones. */
+  /** The same for a comment. */
+  public Optional<Comment> comment(PostId comment) {
+    return readOne(comment).filter(Session::isComment).map(found -> Answer.convert(found, Comment.class));
+  }
+
+  /** The comments on a post, or the direct replies to a comment. */
+  public Comments comments(PostId post) {
+    return new Comments(this, pathOf(post) + "/comments", PAGE_SIZE);
+  }
+
+  private Optional<JsonNode> readOne(PostId post) {
+    Answer answer = read(pathOf(post), included());
+    return answer.saysPostIsAbsent() ? Optional.empty() : Optional.of(answer.expect(JsonNode.class));
+  }
+
+  private static boolean isComment(JsonNode entry) {
+    return entry.path("type").asString("").equals("comment");
+  }
+
+  private static String pathOf(PostId post) {
+    return "/v1/users/" + post.author() + "/posts/" + post.id();
+  }
+
+  /** Up to 200 posts from one snapshot, in the given order, less those that are not shown. */
   public Map<PostId, Entry> posts(Collection<PostId> posts) {
-    Map<String, @Nullable Entry> answers =
-        read("/v1/posts", "ids=" + joined(posts) + included).expect(PostBatch.class).posts();
+    JsonNode answers = read("/v1/posts", "ids=" + joined(posts) + included()).expect(JsonNode.class).path("posts");
     Map<PostId, Entry> found = new LinkedHashMap<>();
-    posts.forEach(post -> found.computeIfAbsent(post, id -> answers.get(id.toString())));
+    for (PostId post : posts) {
+      JsonNode entry = answers.path(post.toString());
+      if (entry.isObject() && !isComment(entry)) {
+        found.put(post, Answer.convert(entry, Entry.class));
+      }
+    }
     return Collections.unmodifiableMap(found);
   }
 
@@ -145,7 +186,7 @@ public final class Session {
   /** The users who like a post now. It needs the view likes. */
   public Users likers(PostId post) {
     return new Users(
-        this, "/v1/users/" + post.author() + "/posts/" + post.id() + "/likers", PAGE_SIZE);
+        this, pathOf(post) + "/likers", PAGE_SIZE);
   }
 
   /** The users who follow a user. It needs the view graph. */
@@ -190,7 +231,7 @@ public final class Session {
   private String countersQuery(
       Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
     return "users=%s&restaurants=%s&posts=%s%s"
-        .formatted(joined(users), joined(restaurants), joined(posts), included);
+        .formatted(joined(users), joined(restaurants), joined(posts), includedInCounters());
   }
 
   Answer read(String path, String query) {

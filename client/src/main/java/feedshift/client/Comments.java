@@ -1,10 +1,10 @@
 package feedshift.client;
 
+import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
-import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** The comments on a post, newest first. Iterating over it fetches each page when it is needed. */
 public final class Comments implements Iterable<Comment> {
@@ -32,8 +32,8 @@ public final class Comments implements Iterable<Comment> {
 
   /**
    * The page at a cursor from {@link Page#next}, or the first page for null. It throws a {@link
-   * RefusedException} with status 404 if the post is unknown, 410 if it is deleted, and 451 if it is
-   * taken down.
+   * RefusedException} with status 404 if the post is unknown, 410 if it is deleted, and 451 if it
+   * is taken down.
    */
   public Page page(@Nullable String cursor) {
     String query = "limit=" + pageSize + Pages.parameter("cursor", cursor) + session.included();

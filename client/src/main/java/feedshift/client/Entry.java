@@ -22,12 +22,23 @@ public record Entry(
     @Nullable String text,
     Around counters,
     @Nullable Long likers,
-    @Nullable Boolean liked, @Nullable Long comments) {
+    @Nullable Boolean liked,
+    @Nullable Long comments) {
   /** An entry without its number of comments. */
-  public Entry(long id, long author, Instant time, String type, long restaurant, @Nullable Integer rating, @Nullable String url, @Nullable String text, Around counters, @Nullable Long likers, @Nullable Boolean liked) {
+  public Entry(
+      long id,
+      long author,
+      Instant time,
+      String type,
+      long restaurant,
+      @Nullable Integer rating,
+      @Nullable String url,
+      @Nullable String text,
+      Around counters,
+      @Nullable Long likers,
+      @Nullable Boolean liked) {
     this(id, author, time, type, restaurant, rating, url, text, counters, likers, liked, null);
   }
-
 
   /** An entry without its likes. */
   public Entry(

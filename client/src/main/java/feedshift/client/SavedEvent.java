@@ -20,9 +20,21 @@ public record SavedEvent(
     @Nullable Long user,
     @Nullable String url,
     @Nullable String text,
-    @Nullable String erased, @Nullable Long by) {
+    @Nullable String erased,
+    @Nullable Long by) {
   /** An event that does not say who ordered it. */
-  public SavedEvent(long id, long actor, Instant time, String type, @Nullable Long restaurant, @Nullable Integer rating, @Nullable PostId post, @Nullable Long user, @Nullable String url, @Nullable String text, @Nullable String erased) {
+  public SavedEvent(
+      long id,
+      long actor,
+      Instant time,
+      String type,
+      @Nullable Long restaurant,
+      @Nullable Integer rating,
+      @Nullable PostId post,
+      @Nullable Long user,
+      @Nullable String url,
+      @Nullable String text,
+      @Nullable String erased) {
     this(id, actor, time, type, restaurant, rating, post, user, url, text, erased, null);
   }
 }

@@ -1,6 +1,5 @@
 package feedshift.client;
 
-import tools.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,7 +12,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A series of calls, each of which sees all that the earlier ones wrote or saw, in either data
@@ -24,8 +23,6 @@ public final class Session {
 
   record Follows(boolean follows) {}
 
-  
-
   private final Transport transport;
   private final RefusedTokens refused;
   private final Lock turn = new ReentrantLock();
@@ -33,7 +30,7 @@ public final class Session {
   private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
   private volatile boolean includesLikes;
- private volatile boolean includesComments;
+  private volatile boolean includesComments;
   private volatile Duration behind = Duration.ZERO;
 
   Session(Transport transport, HeldToken token) {
@@ -135,12 +132,16 @@ public final class Session {
 
   /** A post, unless it is unknown, deleted or taken down. */
   public Optional<Entry> post(PostId post) {
-    return readOne(post).filter(found -> !isComment(found)).map(found -> Answer.convert(found, Entry.class));
+    return readOne(post)
+        .filter(found -> !isComment(found))
+        .map(found -> Answer.convert(found, Entry.class));
   }
 
   /** The same for a comment. */
   public Optional<Comment> comment(PostId comment) {
-    return readOne(comment).filter(Session::isComment).map(found -> Answer.convert(found, Comment.class));
+    return readOne(comment)
+        .filter(Session::isComment)
+        .map(found -> Answer.convert(found, Comment.class));
   }
 
   /** The comments on a post, or the direct replies to a comment. */
@@ -150,7 +151,9 @@ public final class Session {
 
   private Optional<JsonNode> readOne(PostId post) {
     Answer answer = read(pathOf(post), included());
-    return answer.saysPostIsAbsent() ? Optional.empty() : Optional.of(answer.expect(JsonNode.class));
+    return answer.saysPostIsAbsent()
+        ? Optional.empty()
+        : Optional.of(answer.expect(JsonNode.class));
   }
 
   private static boolean isComment(JsonNode entry) {
@@ -163,7 +166,8 @@ public final class Session {
 
   /** Up to 200 posts from one snapshot, in the given order, less those that are not shown. */
   public Map<PostId, Entry> posts(Collection<PostId> posts) {
-    JsonNode answers = read("/v1/posts", "ids=" + joined(posts) + included()).expect(JsonNode.class).path("posts");
+    JsonNode answers =
+        read("/v1/posts", "ids=" + joined(posts) + included()).expect(JsonNode.class).path("posts");
     Map<PostId, Entry> found = new LinkedHashMap<>();
     for (PostId post : posts) {
       JsonNode entry = answers.path(post.toString());
@@ -185,8 +189,7 @@ public final class Session {
 
   /** The users who like a post now. It needs the view likes. */
   public Users likers(PostId post) {
-    return new Users(
-        this, pathOf(post) + "/likers", PAGE_SIZE);
+    return new Users(this, pathOf(post) + "/likers", PAGE_SIZE);
   }
 
   /** The users who follow a user. It needs the view graph. */

@@ -96,7 +96,13 @@ record Extremes(int posts, int factor) {
     return Stream.concat(
             Stream.of(event(DISCUSSED, 1, EPOCH, "checkin", "\"restaurant\":" + DISCUSSED)),
             LongStream.rangeClosed(1, posts)
-                .mapToObj(n -> event(FIRST_ADMIRER + n % admirers(), 3 + n, EPOCH + n, "comment", onPost + n + "\"")))
+                .mapToObj(n ->
+                    event(
+                        FIRST_ADMIRER + n % admirers(),
+                        3 + n,
+                        EPOCH + n,
+                        "comment",
+                        onPost + n + "\"")))
         .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }

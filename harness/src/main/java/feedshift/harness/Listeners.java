@@ -90,7 +90,11 @@ final class Listeners {
       boolean isLast = isEnding;
       JsonNode page = page(client, position + "&wait=1");
       position = page.path("position").asString();
-      streamed[dc] += page.path("events").valueStream().filter(event -> !LiveComments.TYPES.contains(event.path("type").asString(""))).count();
+      streamed[dc] +=
+          page.path("events")
+              .valueStream()
+              .filter(event -> !LiveComments.TYPES.contains(event.path("type").asString("")))
+              .count();
       if (page.path("more").asBoolean()) {
         longestBacklogNanos.accumulateAndGet(System.nanoTime() - caughtUpAt, Math::max);
       } else {

@@ -1,11 +1,11 @@
 package feedshift.harness;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.SplittableRandom;
-import java.nio.charset.StandardCharsets;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -28,7 +28,8 @@ record LiveComments(byte[] lines, String listPath, Page.Place listed) {
     long time = System.currentTimeMillis();
     // A round that is played again must not reuse an id with another time.
     LongSupplier ids = () -> new Dice(time).roll(random.nextLong()) >>> 1;
-    Supplier<Page.Place> places = () -> new Page.Place(time, ids.getAsLong(), workload.userId(readers.getAsInt()));
+    Supplier<Page.Place> places =
+        () -> new Page.Place(time, ids.getAsLong(), workload.userId(readers.getAsInt()));
 
     Page.Place post = popularPost(lane, random);
     Page.Place first = places.get();
@@ -36,7 +37,9 @@ record LiveComments(byte[] lines, String listPath, Page.Place listed) {
     StringBuilder lines = new StringBuilder(comment(first, post, textOf(first.id())));
     lines.append(Extremes.event(hidden.author(), ids.getAsLong(), time, "hide", naming(hidden)));
     lines.append(comment(hidden, post, HIDDEN_TEXT));
-    lines.append(Extremes.event(places.get().author(), ids.getAsLong(), time, "mute", "\"user\":" + ids.getAsLong()));
+    lines.append(
+        Extremes.event(
+            places.get().author(), ids.getAsLong(), time, "mute", "\"user\":" + ids.getAsLong()));
     for (long events = lines.toString().lines().count(); events < EVENTS; events++) {
       Page.Place next = places.get();
       lines.append(comment(next, popularPost(lane, random), textOf(next.id())));
@@ -57,7 +60,8 @@ record LiveComments(byte[] lines, String listPath, Page.Place listed) {
   }
 
   private static String comment(Page.Place own, Page.Place post, String text) {
-    return Extremes.event(own.author(), own.id(), own.time(), "comment", naming(post) + ",\"text\":\"" + text + "\"");
+    return Extremes.event(
+        own.author(), own.id(), own.time(), "comment", naming(post) + ",\"text\":\"" + text + "\"");
   }
 
   private static String naming(Page.Place post) {
@@ -74,7 +78,11 @@ record LiveComments(byte[] lines, String listPath, Page.Place listed) {
     Page.Place last = Page.Place.TOP;
     boolean isShown = false;
     for (JsonNode item : items) {
-      Page.Place next = new Page.Place(item.required("time").asLong(), item.required("id").asLong(), item.required("author").asLong());
+      Page.Place next =
+          new Page.Place(
+              item.required("time").asLong(),
+              item.required("id").asLong(),
+              item.required("author").asLong());
       if (!last.isAbove(next)) {
         throw new WrongAnswer("order", "comment " + next + " follows " + last);
       }

@@ -258,8 +258,15 @@ final class LiveReads {
         write,
         saved -> {
           if (saved.isUnknown()) {
-            findings.mishap(saved.isRefusal() ? Findings.Count.REFUSED_WRITES : Findings.Count.UNANSWERED_WRITES, lane.dc(), write, saved);
-          } else if (findings.check(lane.dc(), write, () -> saved.checkSaved(LiveComments.EVENTS))) {
+            findings.mishap(
+                saved.isRefusal()
+                    ? Findings.Count.REFUSED_WRITES
+                    : Findings.Count.UNANSWERED_WRITES,
+                lane.dc(),
+                write,
+                saved);
+          } else if (findings.check(
+              lane.dc(), write, () -> saved.checkSaved(LiveComments.EVENTS))) {
             read(
                 List.of(Measurements.Metric.COUNTER_READ),
                 Request.get(comments.listPath(), token, TIMEOUT),

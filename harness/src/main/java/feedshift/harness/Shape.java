@@ -15,7 +15,10 @@ enum Shape {
   /** An import that makes the data outgrow the row nodes' memory. */
   GROWTH,
 
-  /** Both optional views, double taps, comments, pages with their likes, and reads of lists and totals. */
+  /**
+   * Both optional views, double taps, comments, pages with their likes, and reads of lists and
+   * totals.
+   */
   SOCIAL;
 
   /** The streams that this shape sends beside the main one. */

@@ -40,7 +40,7 @@ final class TimedCalls {
   private long savedEvents;
   private long likes;
   private long followEvents;
- private long takedowns;
+  private long takedowns;
 
   /** The place before the prolific author's oldest {@link #PAGE} posts or more. */
   private String deepCursor = "";
@@ -137,7 +137,10 @@ final class TimedCalls {
   private void timeComments(String store) {
     String post = "/v1/users/" + Extremes.DISCUSSED + "/posts/1";
     for (int limit : List.of(PAGE, LARGEST_PAGE)) {
-      timeGet(store + limit + " comments of the discussed post", post + "/comments?limit=" + limit, page -> checkComments(page, limit, data.posts()));
+      timeGet(
+          store + limit + " comments of the discussed post",
+          post + "/comments?limit=" + limit,
+          page -> checkComments(page, limit, data.posts()));
     }
     timeGet(
         store + "comments for a viewer, with their replies' numbers",
@@ -147,7 +150,12 @@ final class TimedCalls {
         store + "the discussed post with its number of comments",
         post + "?include=comments",
         entry -> expect(entry.path("comments").asLong(-1), data.posts(), "comments"));
-    timePage(store + "page with its numbers of comments", HOME + "?include=comments", QUIET, FEW_POSTS, PAGE);
+    timePage(
+        store + "page with its numbers of comments",
+        HOME + "?include=comments",
+        QUIET,
+        FEW_POSTS,
+        PAGE);
   }
 
   private static void checkComments(JsonNode page, int limit, long newest) {

@@ -76,7 +76,9 @@ class CommentScenariosTest {
   void aLongListIsWholeAfterAMoveAndARebuildAndStaysFullPastBlockedUsers() {
     int count = 3000;
     app.save(EAST, app.review(AUTHOR, 1, "popular"));
-    app.save(WEST, App.each(1, count, n -> app.comment(n <= 3 ? AUTHOR + 2 : CROWD, n, AUTHOR, 1, "c" + n)));
+    app.save(
+        WEST,
+        App.each(1, count, n -> app.comment(n <= 3 ? AUTHOR + 2 : CROWD, n, AUTHOR, 1, "c" + n)));
     List<String> all = App.each(1, count, n -> "c" + n).reversed();
     inBothOnceSettled(dc -> assertThat(texts(dc, POST)).isEqualTo(all));
     operator.reach("start", "moved");
@@ -116,7 +118,8 @@ class CommentScenariosTest {
     }
 
     assertThat(admin("/v1/admin/erasures/" + READER).json().get("waiting").asLong()).isZero();
-    assertThat(admin("/v1/admin/export").text().lines().filter(it -> it.contains("erased"))).hasSize(3);
+    assertThat(admin("/v1/admin/export").text().lines().filter(it -> it.contains("erased")))
+        .hasSize(3);
     assertThat(app.answer(WEST, App.write(events)).json().get("saved").asInt()).isZero();
     operator.reach("finish", "finished");
     operator.reach("rollback", "idle");
@@ -132,7 +135,10 @@ class CommentScenariosTest {
     cluster.awaitReady(Duration.ofSeconds(30));
     settle();
     List<String> events =
-        List.of(app.comment(READER, 2, AUTHOR, 1, "b"), app.hide(AUTHOR, 2, 1), app.unhide(AUTHOR, 3, 1));
+        List.of(
+            app.comment(READER, 2, AUTHOR, 1, "b"),
+            app.hide(AUTHOR, 2, 1),
+            app.unhide(AUTHOR, 3, 1));
 
     for (String event : events) {
       Http.Reply refusal = app.answer(EAST, App.write(List.of(app.review(READER, 1, "c"), event)));
@@ -155,7 +161,8 @@ class CommentScenariosTest {
     JsonNode entry = app.get(dc, post + "?include=comments&" + AS_READER).json();
     List<String> texts = new ArrayList<>();
     for (String cursor = ""; cursor != null; ) {
-      JsonNode page = app.get(dc, post + "/comments?limit=200&" + AS_READER + "&cursor=" + cursor).json();
+      JsonNode page =
+          app.get(dc, post + "/comments?limit=200&" + AS_READER + "&cursor=" + cursor).json();
       page.required("items").forEach(item -> texts.add(item.required("text").stringValue()));
       cursor = page.required("next").stringValueOpt().orElse(null);
     }

@@ -15,8 +15,9 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * Posts, comments, edits and deletes marked texts, and orders purges. Whenever a data center says that one is
- * done, it searches every byte of that side's disks and archive for the texts deleted before it.
+ * Posts, comments, edits and deletes marked texts, and orders purges. Whenever a data center says
+ * that one is done, it searches every byte of that side's disks and archive for the texts deleted
+ * before it.
  */
 final class Purges {
   private static final long AUTHORS = 3_000_000;
@@ -163,7 +164,9 @@ final class Purges {
     long author = AUTHORS + mark;
     List<String> events =
         List.of(
-            mark % 3 == 2 ? app.comment(author, 1, AUTHORS, 1, text(mark)) : app.review(author, 1, text(mark)),
+            mark % 3 == 2
+                ? app.comment(author, 1, AUTHORS, 1, text(mark))
+                : app.review(author, 1, text(mark)),
             app.edit(author, 2, 1, text(mark).repeat(3)),
             app.delete(author, 3, 1));
     writes.add(events);

@@ -9,12 +9,9 @@ import static feedshift.simulation.Scenario.READER;
 import static feedshift.simulation.Scenario.READERS_FEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.core.api.VersionApi;
 import feedshift.core.config.Dc;
-import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,7 +68,8 @@ class TakedownScenariosTest {
   void theLastOfThousandsOfTakedownsOfOnePostDecidesInEveryCopy() {
     new Views(cluster).buildAll();
     app.save(EAST, app.follow(READER, 1, AUTHOR));
-    List<String> toggles = App.each(10, 6001, id -> id % 2 == 0 ? app.hide(AUTHOR, id, 1) : app.unhide(AUTHOR, id, 1));
+    List<String> toggles =
+        App.each(10, 6001, id -> id % 2 == 0 ? app.hide(AUTHOR, id, 1) : app.unhide(AUTHOR, id, 1));
     app.save(EAST, toggles.subList(0, 2000));
     app.save(WEST, app.review(AUTHOR, 1, "late"));
     app.save(WEST, toggles.subList(1000, 4000).reversed());
@@ -81,7 +79,8 @@ class TakedownScenariosTest {
     operator.reach("start", "moved");
     app.save(WEST, app.unhide(AUTHOR, 7000, 1));
     inBothOnceSettled(dc -> assertThat(shown(dc)).isOne());
-    app.save(EAST, app.hide(AUTHOR, 7001, 1), app.delete(AUTHOR, 7002, 1), app.unhide(AUTHOR, 7003, 1));
+    app.save(
+        EAST, app.hide(AUTHOR, 7001, 1), app.delete(AUTHOR, 7002, 1), app.unhide(AUTHOR, 7003, 1));
     inBothOnceSettled(dc -> assertThat(shown(dc)).isZero());
     assertThat(app.get(EAST, OF_AUTHOR + "/posts/1").status()).isEqualTo(410);
     operator.verify(WEST);
@@ -91,7 +90,8 @@ class TakedownScenariosTest {
   @ValueSource(strings = {READERS_FEED, RESTAURANT + "/feed"})
   void aHideBetweenTwoPagesOfARefreshAsksForAReloadAndADeleteDoesNot(String feed) {
     app.save(EAST, app.follow(READER, 1, AUTHOR), app.hide(CROWD, 1, 2));
-    String refresh = feed + "?limit=1&newer_than=" + app.get(EAST, feed).json().get("top").asString();
+    String refresh =
+        feed + "?limit=1&newer_than=" + app.get(EAST, feed).json().get("top").asString();
     long now = Duration.ofDays(1).toMillis();
     app.save(EAST, App.each(now, 4, id -> app.review(AUTHOR, id, "new")));
     settle();
@@ -110,8 +110,10 @@ class TakedownScenariosTest {
     int posts = app.feed(dc, OF_AUTHOR + "/posts").size();
     assertThat(app.feed(dc, READERS_FEED)).hasSize(posts);
     assertThat(app.feed(dc, RESTAURANT + "/feed")).hasSize(posts);
-    assertThat(app.get(dc, RESTAURANT + "/rating").json().get("stars").asInt()).isEqualTo(5 * posts);
-    JsonNode totals = app.get(dc, "/v1/totals?users=" + AUTHOR + "&restaurants=" + App.RESTAURANT).json();
+    assertThat(app.get(dc, RESTAURANT + "/rating").json().get("stars").asInt())
+        .isEqualTo(5 * posts);
+    JsonNode totals =
+        app.get(dc, "/v1/totals?users=" + AUTHOR + "&restaurants=" + App.RESTAURANT).json();
     assertThat(totals.findValues("reviews")).map(JsonNode::asInt).containsExactly(posts, posts);
     return posts;
   }

@@ -67,7 +67,9 @@ class OptionalViewsTest {
   void orderRepeatsAndStepsMakeNoDifference(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Event> events =
-        Stream.generate(() -> random.nextInt(15) == 0 ? takedown(random) : event(random)).limit(random.nextInt(1, 900)).toList();
+        Stream.generate(() -> random.nextInt(15) == 0 ? takedown(random) : event(random))
+            .limit(random.nextInt(1, 900))
+            .toList();
     SimWorld world = new SimWorld(seed);
     Host host = world.host(0);
     Scratch scratch = new Scratch(host.disk().folder("scratch"));
@@ -152,7 +154,8 @@ class OptionalViewsTest {
     long author = random.nextInt(AUTHORS);
     EventType type = random.nextBoolean() ? EventType.HIDE : EventType.UNHIDE;
     long post = postId(author, random.nextInt(POSTS));
-    return new Event(author, random.nextInt(3), EPOCH + random.nextInt(4), type, author, post, 0, null, null);
+    return new Event(
+        author, random.nextInt(3), EPOCH + random.nextInt(4), type, author, post, 0, null, null);
   }
 
   /** Few ids and times, so that there are many ties and rivals. */

@@ -4,7 +4,6 @@ import static feedshift.system.Events.newId;
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tools.jackson.databind.node.ObjectNode;
 import feedshift.client.Comment;
 import feedshift.client.Entry;
 import feedshift.client.Event;
@@ -17,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Comments and takedowns, through the Java client, HTTP and a backup. */
 @UsesSharedCluster
@@ -48,8 +48,10 @@ class CommentsIT {
 
     check(session);
     String posts = "/v1/users/" + author + "/posts/";
-    assertThat(cluster.east().read(posts + "1/comments?include=comments").ok().get("items")).hasSize(1);
-    assertThat(cluster.east().read("/v1/users/" + reader + "/posts/3").ok().at("/post/id").asLong()).isOne();
+    assertThat(cluster.east().read(posts + "1/comments?include=comments").ok().get("items"))
+        .hasSize(1);
+    assertThat(cluster.east().read("/v1/users/" + reader + "/posts/3").ok().at("/post/id").asLong())
+        .isOne();
     cluster.east().read(posts + "2").problem(451);
     cluster.east().read(posts + "2/comments").problem(451);
     cluster.east().read(posts + "9/comments").problem(404);
@@ -57,7 +59,8 @@ class CommentsIT {
     ObjectNode hide = Events.event("hide", reader).put("by", reader);
     hide.putObject("post").put("author", author).put("id", 1);
     assertThat(cluster.east().write(hide).problem(400).path("field").asString()).isEqualTo("post");
-    assertThat(cluster.east().write(hide.put("type", "like")).problem(400).path("field").asString()).isEqualTo("by");
+    assertThat(cluster.east().write(hide.put("type", "like")).problem(400).path("field").asString())
+        .isEqualTo("by");
 
     Path backup = temp.resolve("backup.ndjson");
     cluster.command("export", "--output", backup).succeeded();
@@ -75,13 +78,18 @@ class CommentsIT {
     assertThat(session.rating(restaurant).stars()).isEqualTo(5);
     assertThat(session.post(hidden)).isEmpty();
     assertThat(session.posts(List.of(post, hidden, comment))).containsOnlyKeys(post);
-    assertThat(session.comments(post)).containsExactly(new Comment(1, reader, TIME, "agreed", null, null, null, 1L));
+    assertThat(session.comments(post))
+        .containsExactly(new Comment(1, reader, TIME, "agreed", null, null, null, 1L));
     assertThat(session.comments(comment)).map(Comment::text).containsExactly("still");
     assertThat(session.comment(comment)).map(Comment::post).contains(post);
     assertThat(session.posts(reader)).isEmpty();
   }
 
   private Session sessionAt(Gateway gateway, String token) {
-    return Feedshift.builder(List.of(gateway.url()), token).build().session().viewer(reader).includeComments();
+    return Feedshift.builder(List.of(gateway.url()), token)
+        .build()
+        .session()
+        .viewer(reader)
+        .includeComments();
   }
 }

@@ -71,7 +71,9 @@ class TypeScriptClientIT {
               "watched 0",
               "watched 1",
               "restricted 3",
-              "restricted 1", "Agreed: 1 reply", "5 null");
+              "restricted 1",
+              "Agreed: 1 reply",
+              "5 null");
     }
   }
 

@@ -307,7 +307,15 @@ class RowPackingTest {
 
   private ByteWriter anyEvent(Key key) {
     EventType[] types = {
-      EventType.REVIEW, EventType.PHOTO, EventType.CHECKIN, EventType.EDIT, EventType.DELETE, EventType.COMMENT, EventType.HIDE, EventType.UNHIDE };
+      EventType.REVIEW,
+      EventType.PHOTO,
+      EventType.CHECKIN,
+      EventType.EDIT,
+      EventType.DELETE,
+      EventType.COMMENT,
+      EventType.HIDE,
+      EventType.UNHIDE
+    };
     EventType type = types[random.nextInt(types.length)];
     ByteWriter out = new ByteWriter();
     new Event(

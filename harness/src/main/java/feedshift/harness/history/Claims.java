@@ -18,13 +18,13 @@ final class Claims {
   private final Read read;
   private final Presence.Known bounds;
   private final Visibility visibility;
- private final List<Claim> claims = new ArrayList<>();
+  private final List<Claim> claims = new ArrayList<>();
 
   private Claims(Ledger ledger, Read read, Presence.Known bounds) {
     this.ledger = ledger;
     this.read = read;
     this.bounds = bounds;
- visibility = new Visibility(ledger, read, read.isPage || read.post != null);
+    visibility = new Visibility(ledger, read, read.isPage || read.post != null);
   }
 
   static List<Claim> of(Ledger ledger, Read read, Span span, Presence.Known bounds) {
@@ -97,7 +97,8 @@ final class Claims {
               state ->
                   below.stream()
                       .filter(span.mayShow())
-                      .anyMatch(post -> read.covers(post.event) && visibility.maybePresent(post, state))));
+                      .anyMatch(post ->
+                          read.covers(post.event) && visibility.maybePresent(post, state))));
     }
   }
 
@@ -124,7 +125,9 @@ final class Claims {
   }
 
   private void commented(JsonNode entry) {
-    claims.add(new CommentClaims(ledger, read, Place.of(entry).identity()).count(entry.required("comments").longValue()));
+    claims.add(
+        new CommentClaims(ledger, read, Place.of(entry).identity())
+            .count(entry.required("comments").longValue()));
   }
 
   private void listed(Read.Listing list, Place top) {
@@ -158,7 +161,9 @@ final class Claims {
 
   private void undeleted(CounterKey key, long total) {
     List<Fate> posts =
-        ledger.countedIn(key).stream().filter(post -> visibility.maybePresent(post, bounds)).toList();
+        ledger.countedIn(key).stream()
+            .filter(post -> visibility.maybePresent(post, bounds))
+            .toList();
     List<Fate> open = posts.stream().filter(post -> visibility.maybeAbsent(post, bounds)).toList();
     long rest = total - (posts.size() - open.size());
     claims.add(
@@ -167,10 +172,15 @@ final class Claims {
             () ->
                 "the total of %s is %d, where %d to %d can be right"
                     .formatted(key, total, posts.size() - open.size(), posts.size()),
-            open.stream().flatMap(post -> visibility.deciding(post.event.identity()).stream()).toList(),
+            open.stream()
+                .flatMap(post -> visibility.deciding(post.event.identity()).stream())
+                .toList(),
             state ->
                 rest >= open.stream().filter(post -> !visibility.maybeAbsent(post, state)).count()
-                    && rest <= open.stream().filter(post -> visibility.maybePresent(post, state)).count()));
+                    && rest
+                        <= open.stream()
+                            .filter(post -> visibility.maybePresent(post, state))
+                            .count()));
   }
 
   /** Reviews that the bounds decide are counted once, so that the solver tries only the others. */
@@ -192,7 +202,9 @@ final class Claims {
             () ->
                 "gives %s, where %d reviews with %d stars are certain and %d are open"
                     .formatted(rating, certain.size(), stars(certain), open.size()),
-            open.stream().flatMap(review -> visibility.deciding(review.event.identity()).stream()).toList(),
+            open.stream()
+                .flatMap(review -> visibility.deciding(review.event.identity()).stream())
+                .toList(),
             state -> maybeAddUp(open, reviews, stars, state)));
   }
 

@@ -1,7 +1,7 @@
 package feedshift.harness.history;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
@@ -13,14 +13,20 @@ record CommentClaims(Ledger ledger, Read read, Identity post) {
     return new Claim(
         Promise.RIGHT_ENTRIES,
         () -> "counts %d comments on %s".formatted(count, post),
-        ledger.commentsOn(post).stream().flatMap(comment -> anyone.deciding(comment.event.identity()).stream()).toList(),
+        ledger.commentsOn(post).stream()
+            .flatMap(comment -> anyone.deciding(comment.event.identity()).stream())
+            .toList(),
         state ->
             count >= identities(comment -> !anyone.maybeAbsent(comment, state))
                 && count <= identities(comment -> anyone.maybePresent(comment, state)));
   }
 
   private long identities(Predicate<Fate> isCounted) {
-    return ledger.commentsOn(post).stream().filter(isCounted).map(comment -> comment.event.identity()).distinct().count();
+    return ledger.commentsOn(post).stream()
+        .filter(isCounted)
+        .map(comment -> comment.event.identity())
+        .distinct()
+        .count();
   }
 
   /** Takes a page's items, which lie below {@code top}. */
@@ -29,7 +35,10 @@ record CommentClaims(Ledger ledger, Read read, Identity post) {
     List<Claim> claims = new ArrayList<>(List.of(viewers.gives(post, 200)));
     for (JsonNode item : items) {
       Place place = Place.of(item);
-      List<Fate> matching = ledger.commentsOn(post).stream().filter(fate -> fate.event.place().equals(place)).toList();
+      List<Fate> matching =
+          ledger.commentsOn(post).stream()
+              .filter(fate -> fate.event.place().equals(place))
+              .toList();
       claims.add(viewers.shows(place.identity(), matching, item.required("text").stringValue()));
     }
     List<Place> shown = items.stream().map(Place::of).toList();

@@ -25,7 +25,8 @@ record Event(
     long postId,
     int rating,
     String text,
-    String url, long by) {
+    String url,
+    long by) {
   enum Type {
     REVIEW,
     PHOTO,
@@ -39,9 +40,12 @@ record Event(
     MUTE,
     UNMUTE,
     BLOCK,
-    UNBLOCK, COMMENT, HIDE, UNHIDE;
+    UNBLOCK,
+    COMMENT,
+    HIDE,
+    UNHIDE;
 
- private final String word = name().toLowerCase(Locale.ROOT);
+    private final String word = name().toLowerCase(Locale.ROOT);
 
     String word() {
       return word;
@@ -78,7 +82,16 @@ record Event(
     }
   }
 
-  Event(long actor, long id, long time, Type type, long target, long postId, int rating, String text, String url) {
+  Event(
+      long actor,
+      long id,
+      long time,
+      Type type,
+      long target,
+      long postId,
+      int rating,
+      String text,
+      String url) {
     this(actor, id, time, type, target, postId, rating, text, url, -1);
   }
 
@@ -105,7 +118,8 @@ record Event(
         post.path("id").asLong(0),
         json.path("rating").asInt(0),
         json.path("text").asString(""),
-        json.path("url").asString(""), json.path("by").asLong(-1));
+        json.path("url").asString(""),
+        json.path("by").asLong(-1));
   }
 
   /** One of two spellings, which have to mean the same. */
@@ -137,9 +151,9 @@ record Event(
       json.put("url", url);
     }
     if (by >= 0) {
- json.putPOJO("by", spell(by, asStrings));
- }
- return json.toString();
+      json.putPOJO("by", spell(by, asStrings));
+    }
+    return json.toString();
   }
 
   private static Object spell(long id, boolean asString) {
@@ -186,7 +200,8 @@ record Event(
   boolean matches(JsonNode entry) {
     return place().equals(Place.of(entry))
         && type.word().equals(entry.path("type").asString(""))
-        && Long.toString(target).equals(entry.at(type.isPost() ? "/restaurant" : "/post/author").asString(""))
+        && Long.toString(target)
+            .equals(entry.at(type.isPost() ? "/restaurant" : "/post/author").asString(""))
         && postId == entry.at("/post/id").asLong(0)
         && rating == entry.path("rating").asInt(0)
         && url.equals(entry.path("url").asString(""));

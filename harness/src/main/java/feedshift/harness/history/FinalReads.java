@@ -22,7 +22,7 @@ public final class FinalReads {
   private int out;
 
   FinalReads(World world, boolean readsViews) {
- List<Identity> posts = world.posts();
+    List<Identity> posts = world.posts();
     add(ALL_USERS_AND_RESTAURANTS);
     for (long user : World.USERS) {
       add("/v1/users/" + user + "/feed?limit=200");
@@ -53,7 +53,7 @@ public final class FinalReads {
       add("/v1/restaurants/" + restaurant + "/feed?limit=20&viewer=" + user);
     }
     CommentReads.ofEverything(world.commented()).forEach(this::add);
- add(Call.EXPORT_PATH);
+    add(Call.EXPORT_PATH);
   }
 
   /** A hot set can hide a wrong store, so this has every post read from the stores too. */

@@ -23,8 +23,8 @@ final class Ledger {
   private final Map<Identity, List<Fate>> edits = new HashMap<>();
   private final Map<Identity, List<Fate>> deletes = new HashMap<>();
   private final Map<Identity, List<Fate>> comments = new HashMap<>();
- private final Map<Identity, List<Fate>> takedowns = new HashMap<>();
- private final Map<Pair, List<Fate>> follows = new HashMap<>();
+  private final Map<Identity, List<Fate>> takedowns = new HashMap<>();
+  private final Map<Pair, List<Fate>> follows = new HashMap<>();
   private final Map<Identity, Map<Long, List<Fate>>> likes = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> followers = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> following = new HashMap<>();
@@ -53,8 +53,8 @@ final class Ledger {
       switch (event.type()) {
         case REVIEW, PHOTO, CHECKIN -> posts.add(fate);
         case COMMENT -> add(comments, event.post(), fate);
- case HIDE, UNHIDE -> add(takedowns, event.post(), fate);
- case EDIT -> add(edits, event.post(), fate);
+        case HIDE, UNHIDE -> add(takedowns, event.post(), fate);
+        case EDIT -> add(edits, event.post(), fate);
         case DELETE -> add(deletes, event.post(), fate);
         case FOLLOW, UNFOLLOW -> add(follows, new Pair(event.actor(), event.target()), fate);
         case MUTE, UNMUTE ->
@@ -76,7 +76,7 @@ final class Ledger {
         Comparator.comparing(fate -> fate.event.place(), Comparator.reverseOrder());
     posts.sort(newestFirst);
     edits.values().forEach(list -> list.sort(newestFirst));
- takedowns.values().forEach(list -> list.sort(newestFirst));
+    takedowns.values().forEach(list -> list.sort(newestFirst));
     follows.values().forEach(list -> list.sort(newestFirst));
     Stream.of(likes.values(), mutes.values(), blocks.values())
         .flatMap(Collection::stream)
@@ -125,7 +125,9 @@ final class Ledger {
 
   /** The hides of all posts. */
   Stream<Fate> hides() {
-    return takedowns.values().stream().flatMap(List::stream).filter(fate -> fate.event.type().isOn());
+    return takedowns.values().stream()
+        .flatMap(List::stream)
+        .filter(fate -> fate.event.type().isOn());
   }
 
   /** A pair's follows and unfollows, highest first. */

@@ -1,6 +1,5 @@
 package feedshift.harness.history;
 
-import java.util.Objects;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -68,7 +68,7 @@ final class Read {
   final String newerThan;
   final boolean isPage;
   final boolean hasLikes;
- final boolean hasCommentCounts;
+  final boolean hasCommentCounts;
   final boolean isHome;
   final boolean isRestaurant;
 
@@ -113,8 +113,8 @@ final class Read {
     boolean isList = LISTS.contains(parts.getLast());
     isPage = parts.size() == 3 && !isCounters && !isRating && !isList;
     boolean isComments = parts.getLast().equals("comments");
- hasLikes = query.getOrDefault("include", "").contains("likes");
- hasCommentCounts = query.getOrDefault("include", "").contains("comments");
+    hasLikes = query.getOrDefault("include", "").contains("likes");
+    hasCommentCounts = query.getOrDefault("include", "").contains("comments");
     isRestaurant = parts.getFirst().equals("restaurants");
     isHome = isPage && !isRestaurant && parts.getLast().equals("feed");
     viewer =
@@ -125,7 +125,9 @@ final class Read {
     cursor = query.getOrDefault("cursor", "");
     newerThan = query.getOrDefault("newer_than", "");
     post =
-        isComments || (parts.size() == 4 && !isFollows) ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
+        isComments || (parts.size() == 4 && !isFollows)
+            ? new Identity(owner, Long.parseLong(parts.get(3)))
+            : null;
 
     int status = exchange.reply().status();
     if (isRefused || (post != null && (status == 404 || status == 410 || status == 451))) {
@@ -239,7 +241,8 @@ final class Read {
       throw new IllegalArgumentException("an entry's fields about likes are not those asked for");
     }
     if (entry.has("comments") != hasCommentCounts) {
-      throw new IllegalArgumentException("an entry's number of comments is missing, or not asked for");
+      throw new IllegalArgumentException(
+          "an entry's number of comments is missing, or not asked for");
     }
   }
 
@@ -253,10 +256,10 @@ final class Read {
     addCounters("users", Long.toString(identity.actor()), postTypes, sets.required("author"));
     if (!entry.required("type").asString().equals("comment")) {
       addCounters(
-        "restaurants",
-        entry.required("restaurant").stringValue(),
-        postTypes,
-        sets.required("restaurant"));
+          "restaurants",
+          entry.required("restaurant").stringValue(),
+          postTypes,
+          sets.required("restaurant"));
     }
   }
 

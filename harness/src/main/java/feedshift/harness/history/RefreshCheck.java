@@ -71,7 +71,8 @@ final class RefreshCheck {
     Exchange first = chain.first.exchange;
     // If a loss has voided the real first page, that was a later one, in either data center.
     boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
-    return Stream.concat(ledger.hides(), World.USERS.stream().flatMap(user -> removals(chain.origin, user)))
+    return Stream.concat(
+            ledger.hides(), World.USERS.stream().flatMap(user -> removals(chain.origin, user)))
         .anyMatch(fate ->
             fate.firstOffered() <= refusal.end()
                 && (isFirstKnown
@@ -221,7 +222,8 @@ final class RefreshCheck {
     private boolean wasInFirstPagesState(Fate post, Read page) {
       return Stream.of(
               ledger.versions(post.event.identity()),
-              ledger.takedowns(post.event.identity()), follows(origin, post),
+              ledger.takedowns(post.event.identity()),
+              follows(origin, post),
               ledger.screen(origin, post.event.actor()).events())
           .flatMap(List::stream)
           .allMatch(fate ->

@@ -145,7 +145,8 @@ public final class Traffic {
       return newWrite();
     } else if (dice < 30 && mayWrite) {
       Event past = world.pastEvent();
-      return write(dc, List.of(past.type().isPostOrComment() && oneIn(2) ? world.rivalOf(past) : past));
+      return write(
+          dc, List.of(past.type().isPostOrComment() && oneIn(2) ? world.rivalOf(past) : past));
     } else if (dice < 42) {
       return sessionCall(dc, mayWrite);
     } else if (dice < 45) {
@@ -275,7 +276,9 @@ public final class Traffic {
       return "/v1/users/" + (viewer >= 0 ? viewer : event.actor()) + "/follows/" + event.target();
     } else if (event.type().namesUser()) {
       path = "/v1/counters?users=" + event.actor() + "," + event.target();
-    } else if ((event.type() == Event.Type.REVIEW || event.type() == Event.Type.DELETE || event.type().isTakedown())
+    } else if ((event.type() == Event.Type.REVIEW
+            || event.type() == Event.Type.DELETE
+            || event.type().isTakedown())
         && oneIn(3)) {
       path = "/v1/restaurants/" + world.restaurantOf(event.post()) + "/rating";
     } else if (dice < 7) {
@@ -284,8 +287,8 @@ public final class Traffic {
       path = "/v1/restaurants/" + event.target() + (oneIn(5) ? "/counters" : "/feed" + limit);
     } else {
       path = "/v1/users/" + event.post().actor() + "/posts" + limit;
- }
- return withViewer(path, viewer);
+    }
+    return withViewer(path, viewer);
   }
 
   /** Each event is in two counters on different shards, so this read shows a torn snapshot. */

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 /**
  * The model of whether one answer shows a post or a comment.
  *
- * @param isScreened whether the viewer's follows, mutes and blocks apply. They leave counts, ratings
- *     and totals as they are
+ * @param isScreened whether the viewer's follows, mutes and blocks apply. They leave counts,
+ *     ratings and totals as they are
  */
 record Visibility(Ledger ledger, Read read, boolean isScreened) {
   /** Which of two rivals wins is the system's choice, but a post always wins over a comment. */
@@ -16,11 +16,13 @@ record Visibility(Ledger ledger, Read read, boolean isScreened) {
     Fate winner = ledger.winner(post);
     return state.maybeIn(version)
         && (winner == null || winner == version || state.maybeOut(winner))
-        && ledger.versions(post).stream().allMatch(rival -> !alwaysBeats(rival, version) || state.maybeOut(rival))
+        && ledger.versions(post).stream()
+            .allMatch(rival -> !alwaysBeats(rival, version) || state.maybeOut(rival))
         && state.maybeAllOut(ledger.deletes(post))
         && takedown(post).mayPass(state)
         && screen(post).mayPass(state)
-        && (!needsFollow(post) || state.maybeFirstIs(follows(post), event -> event.type().isOn(), false));
+        && (!needsFollow(post)
+            || state.maybeFirstIs(follows(post), event -> event.type().isOn(), false));
   }
 
   boolean maybeAbsent(Fate version, Presence.Known state) {
@@ -29,10 +31,12 @@ record Visibility(Ledger ledger, Read read, boolean isScreened) {
         || state.maybeAnyIn(ledger.deletes(post))
         || takedown(post).mayOmit(state)
         || screen(post).mayOmit(state)
-        || (needsFollow(post) && state.maybeFirstIs(follows(post), event -> !event.type().isOn(), true))
+        || (needsFollow(post)
+            && state.maybeFirstIs(follows(post), event -> !event.type().isOn(), true))
         || (ledger.winner(post) != version
             && ledger.versions(post).stream()
-                .anyMatch(rival -> rival != version && !alwaysBeats(version, rival) && state.maybeIn(rival)));
+                .anyMatch(rival ->
+                    rival != version && !alwaysBeats(version, rival) && state.maybeIn(rival)));
   }
 
   private static boolean alwaysBeats(Fate one, Fate other) {
@@ -51,7 +55,9 @@ record Visibility(Ledger ledger, Read read, boolean isScreened) {
                 .anyMatch(version ->
                     maybePresent(version, state)
                         && state.maybeFirstIs(
-                            edits, edit -> edit.text().equals(text), version.event.text().equals(text))));
+                            edits,
+                            edit -> edit.text().equals(text),
+                            version.event.text().equals(text))));
   }
 
   Claim leavesOut(Fate version) {
@@ -64,7 +70,8 @@ record Visibility(Ledger ledger, Read read, boolean isScreened) {
 
   /** That a read of a post, or of its comments, gets this status. */
   Claim gives(Identity post, int status) {
-    List<Fate> versions = ledger.versions(post).stream().filter(fate -> fate.event.type().isPostOrComment()).toList();
+    List<Fate> versions =
+        ledger.versions(post).stream().filter(fate -> fate.event.type().isPostOrComment()).toList();
     List<Fate> deletes = ledger.deletes(post);
     return new Claim(
         Promise.RIGHT_ENTRIES,
@@ -84,7 +91,12 @@ record Visibility(Ledger ledger, Read read, boolean isScreened) {
 
   /** The events that decide whether the answer holds a post. */
   List<Fate> deciding(Identity post) {
-    return Stream.of(ledger.versions(post), ledger.deletes(post), ledger.takedowns(post), follows(post), screen(post).events())
+    return Stream.of(
+            ledger.versions(post),
+            ledger.deletes(post),
+            ledger.takedowns(post),
+            follows(post),
+            screen(post).events())
         .reduce(List.of(), Claims::join);
   }
 

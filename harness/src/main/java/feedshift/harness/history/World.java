@@ -1,17 +1,16 @@
 package feedshift.harness.history;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes up events among so few users and restaurants that they keep colliding. */
 final class World {
@@ -49,8 +48,21 @@ final class World {
           Event.Type.UNFOLLOW);
 
   /** The same for the types that a cluster takes only once it has a later version. */
-  private static final List<Event.Type> LATER_MIX = List.of(Event.Type.MUTE, Event.Type.UNMUTE, Event.Type.BLOCK, Event.Type.UNBLOCK,
-     Event.Type.COMMENT, Event.Type.COMMENT, Event.Type.COMMENT, Event.Type.COMMENT, Event.Type.COMMENT, Event.Type.HIDE, Event.Type.HIDE, Event.Type.UNHIDE, Event.Type.UNHIDE);
+  private static final List<Event.Type> LATER_MIX =
+      List.of(
+          Event.Type.MUTE,
+          Event.Type.UNMUTE,
+          Event.Type.BLOCK,
+          Event.Type.UNBLOCK,
+          Event.Type.COMMENT,
+          Event.Type.COMMENT,
+          Event.Type.COMMENT,
+          Event.Type.COMMENT,
+          Event.Type.COMMENT,
+          Event.Type.HIDE,
+          Event.Type.HIDE,
+          Event.Type.UNHIDE,
+          Event.Type.UNHIDE);
 
   private final SplittableRandom random;
   private final LongSupplier unixMillis;
@@ -137,8 +149,8 @@ final class World {
           case LIKE, UNLIKE -> about(actor, type, postOf(any(USERS)));
           case EDIT, DELETE -> about(actor, type, postOf(actor));
           case COMMENT -> newComment(actor);
- case HIDE, UNHIDE -> newTakedown(actor, type);
- case FOLLOW, UNFOLLOW ->
+          case HIDE, UNHIDE -> newTakedown(actor, type);
+          case FOLLOW, UNFOLLOW ->
               new Event(actor, nextId(actor), time(), type, otherThan(actor, USERS), 0, 0, "", "");
           case MUTE, UNMUTE, BLOCK, UNBLOCK ->
               new Event(actor, nextId(actor), time(), type, acquaintanceOf(actor), 0, 0, "", "");
@@ -164,8 +176,10 @@ final class World {
     if (post.type() == Event.Type.COMMENT || (hasLaterTypes && random.nextInt(4) == 0)) {
       long time = random.nextBoolean() ? post.time() : time();
       return post.type() == Event.Type.COMMENT && random.nextInt(3) == 0
-          ? new Event(post.actor(), post.id(), time, Event.Type.CHECKIN, any(RESTAURANTS), 0, 0, text(), "")
-          : comment(post.identity(), time, random.nextBoolean() ? post.post() : mostlyRecent(posts));
+          ? new Event(
+              post.actor(), post.id(), time, Event.Type.CHECKIN, any(RESTAURANTS), 0, 0, text(), "")
+          : comment(
+              post.identity(), time, random.nextBoolean() ? post.post() : mostlyRecent(posts));
     }
     return new Event(
         post.actor(),
@@ -233,7 +247,17 @@ final class World {
   }
 
   private Event comment(Identity own, long time, Identity post) {
-    Event comment = new Event(own.actor(), own.id(), time, Event.Type.COMMENT, post.actor(), post.id(), 0, text(), "");
+    Event comment =
+        new Event(
+            own.actor(),
+            own.id(),
+            time,
+            Event.Type.COMMENT,
+            post.actor(),
+            post.id(),
+            0,
+            text(),
+            "");
     comments.put(own, comment);
     commented.add(post);
     return comment;

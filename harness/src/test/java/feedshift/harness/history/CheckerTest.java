@@ -229,7 +229,8 @@ class CheckerTest {
   @Test
   void aCommentLeftOutOrMiscounted() {
     String list = P.post().path() + "/comments?include=comments&viewer=2";
-    String page = "{\"items\":[{\"id\":\"4\",\"author\":\"2\",\"time\":500,\"text\":\"c\",\"comments\":%d}],\"next\":null}";
+    String page =
+        "{\"items\":[{\"id\":\"4\",\"author\":\"2\",\"time\":500,\"text\":\"c\",\"comments\":%d}],\"next\":null}";
     save(EAST, P, new Event(2, 4, 500, Event.Type.COMMENT, 1, 10, 0, "c", ""));
     add(Call.get(EAST, list), reply(200, page.formatted(0)));
     expect();

@@ -99,6 +99,7 @@ class ReadServiceTest {
             new StoreApi.Stretch(null, 10),
             List.of(),
             identity,
-            StoreApi.FeedQuery.NO_VIEWER, false));
+            StoreApi.FeedQuery.NO_VIEWER,
+            false));
   }
 }

@@ -6,13 +6,13 @@ import static feedshift.views.posts.PostPacking.HAS_REST;
 import static feedshift.views.posts.PostPacking.HAS_TEXT;
 import static feedshift.views.posts.PostPacking.HAS_URL;
 
-import java.util.List;
-import java.util.Arrays;
 import feedshift.core.event.EventType;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.views.bits.BitWriter;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A sized event in a post's cell, taken apart so that it can be put together to the very same
@@ -25,7 +25,16 @@ final class EventFields {
    * The types by their codes in a packed block. Likes and follows are never in a post's cell, so
    * later types have their places.
    */
-  private static final List<EventType> TYPES = List.of(EventType.REVIEW, EventType.PHOTO, EventType.CHECKIN, EventType.COMMENT, EventType.HIDE, EventType.EDIT, EventType.DELETE, EventType.UNHIDE);
+  private static final List<EventType> TYPES =
+      List.of(
+          EventType.REVIEW,
+          EventType.PHOTO,
+          EventType.CHECKIN,
+          EventType.COMMENT,
+          EventType.HIDE,
+          EventType.EDIT,
+          EventType.DELETE,
+          EventType.UNHIDE);
 
   /** For each value of an event's type byte, its code, or -1. */
   private static final int[] CODES = new int[1 << Byte.SIZE];
@@ -147,7 +156,12 @@ final class EventFields {
     size += has(HAS_TEXT) ? varintBytes(textLength) + textLength : 0;
     size += has(HAS_URL) ? varintBytes(urlLength) + urlLength : 0;
     size += has(HAS_REST) ? restLength : 0;
-    out.putVarLong(size).putLong(actor).putLong(id).putByte(TYPES.get(typeCode).ordinal()).putLong(subject).putVarLong(time);
+    out.putVarLong(size)
+        .putLong(actor)
+        .putLong(id)
+        .putByte(TYPES.get(typeCode).ordinal())
+        .putLong(subject)
+        .putVarLong(time);
     if (has(HAS_POST)) {
       out.putLong(post);
     }

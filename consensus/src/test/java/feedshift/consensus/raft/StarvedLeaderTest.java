@@ -52,6 +52,16 @@ class StarvedLeaderTest {
   }
 
   @Test
+  void theLeadComesBackAtOnceIfOnlyTheFormerLeaderHasItsCores() {
+    leaveStarvedMachines();
+    run(3, 0, 50, 0);
+    run(2, 30, 50, 1);
+    assertThat(group.leader().node).isEqualTo(2);
+    run(4, 2, 50, 45);
+    assertThat(group.leader().node).isZero();
+  }
+
+  @Test
   void aLeaderStaysIfNoMachineIsFarBetter() {
     leaveStarvedMachines();
     run(60, 30, 15, 20);

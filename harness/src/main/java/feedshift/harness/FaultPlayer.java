@@ -151,6 +151,7 @@ final class FaultPlayer {
         processes.signal("STOP", victims);
         Threads.sleep(fault.length());
         processes.kill(victims);
+        victims.forEach(node -> cluster.clearSharedMemory(rig.cluster().nodes().indexOf(node)));
         return () -> processes.boot(victims);
       }
     }

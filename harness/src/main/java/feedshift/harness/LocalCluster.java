@@ -1,12 +1,15 @@
 package feedshift.harness;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +98,20 @@ public final class LocalCluster implements AutoCloseable {
           .toHandle();
     } catch (IOException e) {
       throw new RunFailed("cannot find " + clusterFile(), e);
+    }
+  }
+
+  /** Removes what a stopped node has left in the machine's memory, as a loss of power does. */
+  void clearSharedMemory(int node) {
+    String id = Json.MAPPER.readTree(clusterFile()).path("id").asString();
+    UUID cluster = UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8));
+    String pattern = "feedshift-%s-%d-*".formatted(cluster, node);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/dev/shm"), pattern)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new RunFailed("cannot remove /dev/shm/" + pattern, e);
     }
   }
 

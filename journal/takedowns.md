@@ -36,6 +36,9 @@ A refresh's first page marks entries that its later pages will show. If one is h
 
 Only a refresh reads the count, and it comes with the feed's row.
 
+The first version asked for needless reloads. A later page could not tell a cursor that had dropped marks from one whose gateway had a slightly later clock, and reloaded for both. That had been rare, since it took the reader's own unfollow, but now any hide would do.
+It came out when the checker's excuse for a 410 was narrowed from any hide to one that could matter. A cursor now says whether it lists all its marks.
+
 ## Own writes
 
 An unhide does not say where its post stands in a feed. So a read whose viewer has a takedown outside the cut waits for the next cut, as it does after very many writes. The viewer is the author and not the moderator, so hardly anyone waits.

@@ -1,5 +1,6 @@
 package feedshift.harness.history;
 
+import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -53,7 +54,7 @@ final class RefreshCheck {
   /**
    * Whether a 410 is due. A refresh's first page may get one if its feed outgrew a {@code top}
    * while a data center was behind, and a later page if the reader may have unfollowed, muted or
-   * blocked someone, or been blocked, or any post may have been taken down, since the first.
+   * blocked someone, or been blocked, or a takedown may have come, since the first.
    */
   boolean mayBeToldToReload(Exchange refusal) {
     Call call = refusal.call();
@@ -71,14 +72,37 @@ final class RefreshCheck {
     Exchange first = chain.first.exchange;
     // If a loss has voided the real first page, that was a later one, in either data center.
     boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
-    return Stream.concat(
-            ledger.hides(), World.USERS.stream().flatMap(user -> removals(chain.origin, user)))
-        .anyMatch(fate ->
+    Predicate<Fate> mayBeBetween = fate ->
             fate.firstOffered() <= refusal.end()
                 && (isFirstKnown
                         ? fate.visible(first.dc())
                         : Math.max(fate.visible(0), fate.visible(1)))
-                    >= first.start());
+                    >= first.start();
+    return World.USERS.stream().flatMap(user -> removals(chain.origin, user)).anyMatch(mayBeBetween)
+        || (ledger.hides().anyMatch(mayBeBetween) && mayLackAnEntry(chain, mayBeBetween));
+  }
+
+  /**
+   * A page knows that some post was hidden, but not which. So it asks for a reload if one of its own
+   * has gone for any reason. It cannot rule that out if its feed is too busy.
+   */
+  private boolean mayLackAnEntry(Chain chain, Predicate<Fate> mayBeBetween) {
+    Read page = chain.origin;
+    return chain.wasBusy
+        
+        || ledger.postsBelow(Place.TOP).stream()
+            .filter(post -> page.covers(post.event))
+            .filter(post -> !needsFollow(page, post) || !follows(page, post).isEmpty())
+            .flatMap(this::endsOf)
+            .anyMatch(mayBeBetween);
+  }
+
+  /** The events that take a post out of every feed: its hides, deletes and rivals. */
+  private Stream<Fate> endsOf(Fate post) {
+    Identity identity = post.event.identity();
+    return Stream.of(ledger.takedowns(identity), ledger.deletes(identity), ledger.versions(identity))
+        .flatMap(List::stream)
+        .filter(other -> other != post && other.event.type() != Event.Type.UNHIDE);
   }
 
   /** The events that take a user's posts out of a page's feed. */

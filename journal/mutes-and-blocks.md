@@ -64,8 +64,8 @@ The plain byte has room for 128 types, and the stream's filter for 64.
 
 ## Measured
 
-[The costs of other calls](../docs/call-costs.md#streams-mutes-and-blocks) has one run with 10,000 blocks. On the row store, a restaurant's page took 4.1 ms with no viewer, 4.1 for a viewer with no blocks, and 6.9 for one with blocks, which is one more round trip.
-Passing all 10,000 took 67 ms. By that rate 100,000 would take 0.5 to 0.7 s of a read's two seconds, but that has not been run.
+[The costs of other calls](../docs/call-costs.md#streams-blocks-comments-and-takedowns) has the current figures. In the first run, with 10,000 blocks on the row store, a restaurant's page took 4.1 ms with no viewer, 4.1 for a viewer with no blocks, and 6.9 for one with blocks, which is one more round trip.
+Passing all 10,000 took 67 ms. By that rate 100,000 would take 0.5 to 0.7 s of a read's two seconds, and a later run took 0.51 s.
 
 ## What went wrong
 

@@ -11,7 +11,7 @@ public final class HotSetGathers implements HotSet.Stores {
   private final ReadContext reads;
 
   public HotSetGathers(GatewayNode node, Loop loop) {
-    reads = new ReadContext(node, loop);
+    reads = new ReadContext(node, loop, () -> false);
   }
 
   @Override

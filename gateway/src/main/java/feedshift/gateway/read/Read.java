@@ -81,7 +81,8 @@ public final class Read {
             query.slots(),
             requestBytes(),
             isEager || query.isHeavy(),
-            () -> refuse("reads", "too many reads are in flight"));
+            exchange.request().isAbandoned(),
+            () -> refuse("reads", reads.whyFull()));
   }
 
   void start() {
@@ -162,6 +163,7 @@ public final class Read {
             + " ("
             + refusal.reason().name().toLowerCase(Locale.ROOT)
             + ")";
+    reads.noteObstacle(obstacle);
     if (HedgedCall.isOutage(refusal)) {
       exchange.noteOutage();
       fail(obstacle);
@@ -272,26 +274,33 @@ public final class Read {
   }
 
   private void timeOut() {
-
+    if (isAdmitted()) {
+      reads.noteObstacle(obstacle);
+    }
     fail(obstacle);
   }
 
   private void refuse(String limit, String detail) {
     reads.node.metrics().overLimit.labelValues(limit).inc();
-
-    if (!isEager) {
+    boolean isHeld =
+        (isEager || reads.isShortOfCpu()) && !exchange.request().isAbandoned().getAsBoolean();
+    if (!isHeld) {
       fail(detail);
     } else if (!over) {
       end(
           unavailable(detail),
-          response -> reads.admission.refusals.send(requestBytes(), () -> exchange.send(response)));
+          response ->
+              reads.admission.refusals.send(
+                  requestBytes(), isEager, () -> exchange.send(response)));
     }
   }
 
   /** It names the session if that is what the read lacks, so a client can try the other side. */
   private Response unavailable(String detail) {
     boolean isSessions = isSessionsObstacle && detail.equals(obstacle);
-    return new Problem(503, detail, -1, isSessions ? Session.HEADER : null).toResponse();
+    Problem problem = new Problem(503, detail, -1, isSessions ? Session.HEADER : null);
+    String fault = reads.node.storeFault();
+    return exchange.withRemedy(fault == null ? problem : problem.followedBy(fault)).toResponse();
   }
 
   private int requestBytes() {

@@ -6,6 +6,7 @@ import feedshift.gateway.http.Response;
 import feedshift.gateway.node.Exchange;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.runtime.Loop;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -17,11 +18,26 @@ public final class ReadLoop {
   private final Loop loop;
   private final ReadContext reads;
 
-  /** May be called on any thread. The loop may be a gateway's own. */
+  /** That of a gateway which always has processor time. */
   public ReadLoop(GatewayNode node, Loop loop) {
+    this(node, loop, () -> false);
+  }
+
+  /** May be called on any thread. The loop may be a gateway's own. */
+  public ReadLoop(GatewayNode node, Loop loop, BooleanSupplier isShortOfCpu) {
     this.loop = loop;
-    reads = new ReadContext(node, loop);
+    reads = new ReadContext(node, loop, isShortOfCpu);
     loop.execute(() -> node.keepWarm(loop, Role.CONTROL, Role.LOG, Role.LIST, Role.ROW));
+  }
+
+  /** Whether reads wait for their turn. Safe on any thread. */
+  public boolean hasQueue() {
+    return reads.admission.hasQueue();
+  }
+
+  /** Whether reads were refused for an overload in the last seconds. Safe on any thread. */
+  public boolean hasShedLately() {
+    return reads.admission.hasShedLately();
   }
 
   /** Runs work that answers the exchange or throws a {@link Problem}. Call on its loop. */

@@ -52,6 +52,7 @@ public final class Standing {
    */
   private static final int WARMING_PERCENT = 25;
 
+  private static final int SHORT_OF_CPU_PERCENT = 50;
   private static final Duration REVIEW_EVERY = Duration.ofMillis(200);
   private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
@@ -130,6 +131,11 @@ public final class Standing {
         })
         .register(host.metrics());
     loop.execute(new Watch(loop, percent, isWarming)::review);
+  }
+
+  /** Whether its loops have lately run late most of the time. */
+  public boolean isShortOfCpu() {
+    return latePercent > SHORT_OF_CPU_PERCENT;
   }
 
   /** Gives the headers that every answer has. */

@@ -30,8 +30,12 @@ import org.jspecify.annotations.Nullable;
  * status.
  */
 public final class StatusBoard {
-  /** A status, and when it came. */
-  public record Seen(Status status, long atNanos) {}
+  /**
+   * A status, and when it came.
+   *
+   * @param unservedShard one whose serving store has no live copy, or -1
+   */
+  public record Seen(Status status, long atNanos, int unservedShard) {}
 
   private static final int ROW_NODES_OF_A_BUSY_LEADER = 64;
   private static final Duration POLL = Duration.ofMillis(200);
@@ -175,8 +179,7 @@ public final class StatusBoard {
             refusal -> caller.execute(() -> onRefusal.accept(refusal))));
   }
 
-  /** A shard whose serving store has no live copy, or -1. */
-  public int firstUnservedShard(Status status) {
+  private int firstUnservedShard(Status status) {
     for (int shard = 0; shard < status.servingShards().size(); shard++) {
       ControlApi.ShardStatus state = status.servingShards().get(shard);
       Role serving = Role.servingIn(state.epoch());
@@ -276,7 +279,7 @@ public final class StatusBoard {
     if (CommandOrder.lastIn(status.audit()) != lastCommand()) {
       lastCommandSeenAt = host.nanoTime();
     }
-    latest = new Seen(status, host.nanoTime());
+    latest = new Seen(status, host.nanoTime(), firstUnservedShard(status));
     if (!status.gate().isRoomUnknown()) {
       lastWordOnRoom = status.gate();
     }

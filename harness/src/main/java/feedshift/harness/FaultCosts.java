@@ -87,6 +87,15 @@ record FaultCosts(Measurements measurements, long startMs) {
                 last(Metric.FAILED_WRITE_SENT, Measurements.BOTH, from, to));
         fault.put("last_failed_call_s", seconds(Math.max(0, lastFailed - played.began())));
       }
+      ReadFlood.Outcome flood = played.flood();
+      if (flood != null) {
+        fault.put("best_pages_per_s", Report.round(flood.bestRate()));
+        fault.put("offered_pages_per_s", Report.round(flood.offeredRate()));
+        fault.put("served_share", Report.round(flood.servedRate() / Math.max(1, flood.bestRate())));
+        fault.put("served_p99_ms", Report.round(flood.p99Ms()));
+        long back = last(Metric.FAILED_READ_DUE, FaultPlayer.DC, from, to);
+        fault.put("reads_back_s", seconds(Math.max(0, back - played.ended())));
+      }
       for (int dc = 0; dc < 2; dc++) {
         addCosts(fault.putObject(Share.DC_NAMES.get(dc)), dc, from, to);
       }
@@ -97,7 +106,9 @@ record FaultCosts(Measurements measurements, long startMs) {
   /** One element of {@link #of} in words. */
   static String describeFault(JsonNode fault) {
     String own =
-        fault.has("reads_back_s")
+        fault.has("served_share")
+            ? describeFlood(fault)
+            : fault.has("reads_back_s")
             ? " Reads failed until %s s after the start.".formatted(fault.path("reads_back_s"))
             : fault.has("last_failed_call_s")
                 ? " Calls failed until %s s after the loss."
@@ -122,6 +133,16 @@ record FaultCosts(Measurements measurements, long startMs) {
             spell.path("to_s").asInt(),
             spell.path("behind_answers").asLong(),
             describeCosts(spell));
+  }
+
+  private static String describeFlood(JsonNode fault) {
+    return String.format(
+        Locale.ROOT,
+        " It served %.0f%% of its best %.0f pages a second, with a p99 of %.0f ms, and reads failed until %.1f s after the end.",
+        100 * fault.path("served_share").asDouble(),
+        fault.path("best_pages_per_s").asDouble(),
+        fault.path("served_p99_ms").asDouble(),
+        fault.path("reads_back_s").asDouble());
   }
 
   private static String describeCosts(JsonNode costs) {

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -31,6 +33,7 @@ final class FaultPlayer {
    * @param progress how far the move had come, from 0 to 1
    * @param mended when the node was ready again, or the data centers had caught up
    * @param settled when the next fault was free to begin
+   * @param flood what an overload got
    */
   record Played(
       PlannedFault fault,
@@ -39,7 +42,13 @@ final class FaultPlayer {
       long began,
       long ended,
       long mended,
-      long settled) {}
+      long settled,
+      ReadFlood.@Nullable Outcome flood) {
+    Played(
+        PlannedFault fault, String node, double progress, long began, long ended, long mended, long settled) {
+      this(fault, node, progress, began, ended, mended, settled, null);
+    }
+  }
 
   private final Rig rig;
   private final Admin admin;
@@ -47,6 +56,8 @@ final class FaultPlayer {
   private final Processes processes;
   private final List<PlannedFault> faults;
   private final List<Played> played = new ArrayList<>();
+  private @Nullable Workload workload;
+  private ReadFlood.@Nullable Outcome flood;
 
   FaultPlayer(Rig rig, LocalCluster cluster, List<PlannedFault> faults) {
     this.rig = rig;
@@ -61,6 +72,11 @@ final class FaultPlayer {
     if (faults.stream().anyMatch(fault -> fault.harm() == PlannedFault.Harm.ZONE)) {
       cluster.run("add", List.of("--role", "gateway", "--dc", Share.DC_NAMES.get(DC)));
     }
+  }
+
+  /** Takes the workload whose feeds an overload reads. */
+  void floodWith(Workload ofRound) {
+    workload = ofRound;
   }
 
   List<Played> played() {
@@ -116,7 +132,8 @@ final class FaultPlayer {
     long mended = clock.getAsLong();
     Threads.sleep(AFTERMATH);
     names.forEach(watch::expectToRun);
-    played.add(new Played(fault, node, progress, began, ended, mended, clock.getAsLong()));
+    played.add(new Played(fault, node, progress, began, ended, mended, clock.getAsLong(), flood));
+    flood = null;
   }
 
   /** Returns when the fault is over, with whatever must still be done to mend its harm. */
@@ -128,6 +145,8 @@ final class FaultPlayer {
         Threads.sleep(fault.length());
         processes.signal("CONT", victims);
       }
+      case OVERLOAD ->
+          flood = new ReadFlood(rig, Objects.requireNonNull(workload), DC).play(fault.length());
       case PARTITION -> {
         cluster.run("partition", List.of());
         Threads.sleep(fault.length());

@@ -109,7 +109,7 @@ final class PlanOptions {
       names = "--faults",
       paramLabel = "LIST",
       description =
-          "Play these faults, and report what each cost: all, or items such as kill-log,freeze-row:5,starve-gateway,partition:60,zone,power-cut.")
+          "Play these faults, and report what each cost: all, or items such as kill-log,freeze-row:5,starve-gateway,partition:60,zone,power-cut,overload.")
   private @Nullable String faults;
 
   @Option(

@@ -17,10 +17,11 @@ record PlannedFault(Harm harm, String role, Duration length) {
   private static final List<String> ROLES = List.of("gateway", "log", "control", "row", "list");
   private static final Pattern ITEM =
       Pattern.compile(
-          "(partition|zone|power-cut|(kill|freeze|starve)-(%s))(?::([1-9]\\d{0,2}))?"
+          "(partition|zone|power-cut|overload|(kill|freeze|starve)-(%s))(?::([1-9]\\d{0,2}))?"
               .formatted(String.join("|", ROLES)));
   private static final int NODE_FAULT_S = 10;
   private static final int PARTITION_S = 60;
+  private static final int OVERLOAD_S = 25;
 
   /** Long enough for every call that went to the zone to time out. */
   private static final int ZONE_S = 20;
@@ -34,7 +35,8 @@ record PlannedFault(Harm harm, String role, Duration length) {
     KILL,
     PARTITION,
     ZONE,
-    POWER_CUT;
+    POWER_CUT,
+    OVERLOAD;
 
     String word() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -42,7 +44,7 @@ record PlannedFault(Harm harm, String role, Duration length) {
 
     /** Whether it is played once the row store serves alone, and not in a move. */
     boolean followsTheMove() {
-      return this == ZONE || this == POWER_CUT;
+      return this == ZONE || this == POWER_CUT || this == OVERLOAD;
     }
   }
 
@@ -72,12 +74,17 @@ record PlannedFault(Harm harm, String role, Duration length) {
     Matcher parts = ITEM.matcher(item);
     if (!parts.matches()) {
       throw new RunFailed(
-          "--faults does not know \"%s\". It takes all, partition, zone, power-cut, and kill-, freeze- or starve- before one of %s. :SECONDS may follow a fault"
+          "--faults does not know \"%s\". It takes all, partition, zone, power-cut, overload, and kill-, freeze- or starve- before one of %s. :SECONDS may follow a fault"
               .formatted(item, String.join(", ", ROLES)));
     }
     String word = Objects.requireNonNullElse(parts.group(2), parts.group(1));
     Harm harm = Harm.valueOf(word.toUpperCase(Locale.ROOT).replace('-', '_'));
-    int usualS = harm == Harm.PARTITION ? PARTITION_S : harm == Harm.ZONE ? ZONE_S : NODE_FAULT_S;
+    int usualS = switch (harm) {
+      case PARTITION -> PARTITION_S;
+      case ZONE -> ZONE_S;
+      case OVERLOAD -> OVERLOAD_S;
+      default -> NODE_FAULT_S;
+    };
     int seconds = parts.group(4) == null ? usualS : Integer.parseInt(parts.group(4));
     if (seconds > LONGEST_S) {
       throw new RunFailed("a fault may last " + LONGEST_S + " seconds at most");

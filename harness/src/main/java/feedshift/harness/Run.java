@@ -286,6 +286,9 @@ final class Run {
                 1,
                 TimeUnit.SECONDS);
         team.meetAnd(() -> {
+          if (faults != null) {
+            faults.floodWith(workload);
+          }
           script = new Script(rig, plan, live, heavy, rowNodes, faults);
           script.play();
         });

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The survivor takes a refill's returning events in small cuts, in the order of their home. */
 class RefillStepsTest {
@@ -64,9 +63,7 @@ class RefillStepsTest {
     assertThat(refillAndCountFirstCut()).isLessThan(MOST_IN_FIRST_CUT);
   }
 
-  /** An open bug: the repeats lose their offsets, so the notes after them prove nothing. */
   @Test
-  @ExpectedToFail(withExceptions = KnownIssue.class)
   void eventsThatBothSidesSavedKeepTheOrderButNotTheSteps() {
     part();
     List<String> twice = checkins(first, 0);

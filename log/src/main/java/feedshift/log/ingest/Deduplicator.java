@@ -50,18 +50,20 @@ final class Deduplicator {
    * Judges an append, and returns its outcomes. Mirrored events below {@code visibleMirrored} are
    * visible. A restore may save another content of an identity.
    */
-  byte[] home(SizedEvents events, @Nullable Found old, boolean isRestore, long visibleMirrored) {
+  byte[] home(Inbox.Request request, @Nullable Found old, long visibleMirrored) {
+    SizedEvents events = request.events();
     byte[] outcomes = new byte[events.count()];
     ByteReader in = new ByteReader(events.bytes());
     BitSet mayBeStored = committed.screen(events);
     for (int i = 0; i < outcomes.length; i++) {
       lookUpNext(in, mayBeStored.get(i), old);
-      outcomes[i] = (byte) judgeHome(isRestore, visibleMirrored).ordinal();
+      long twinsFrom = request.hadOffsets().get(i) ? 0 : visibleMirrored;
+      outcomes[i] = (byte) judgeHome(request.isRestore(), twinsFrom).ordinal();
     }
     return outcomes;
   }
 
-  private Outcome judgeHome(boolean isRestore, long visibleMirrored) {
+  private Outcome judgeHome(boolean isRestore, long twinsFrom) {
     if (!sightings.isKnown() || (isRestore && sightings.canBeRestored())) {
       add(LogEntry.FIRST, IdentityMatches.AT_HOME);
       return Outcome.SAVED;
@@ -74,7 +76,7 @@ final class Deduplicator {
     }
     // The link may break before the original can be shown, and this answer promises that it will
     // be.
-    if (sightings.mirroredOffset() >= visibleMirrored) {
+    if (sightings.mirroredOffset() >= twinsFrom) {
       add(sightings.mirroredOffset(), IdentityMatches.AT_HOME);
       metrics.twins.inc();
     }

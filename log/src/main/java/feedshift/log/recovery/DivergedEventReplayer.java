@@ -157,7 +157,7 @@ public final class DivergedEventReplayer {
         old,
         again,
         () -> old.read(lineage, retention, today, succession),
-        batch -> send(batch.events(), conflicts -> noteSaved(old, again, batch, conflicts)));
+        batch -> send(batch, conflicts -> noteSaved(old, again, batch, conflicts)));
   }
 
   private void noteSaved(OldLog old, Runnable again, OldLog.Batch batch, long conflicts) {
@@ -181,8 +181,8 @@ public final class DivergedEventReplayer {
         });
   }
 
-  private void send(byte[] events, Consumer<Long> withConflicts) {
-    if (events.length == 0) {
+  private void send(OldLog.Batch batch, Consumer<Long> withConflicts) {
+    if (batch.events().length == 0) {
       withConflicts.accept(0L);
       return;
     }
@@ -190,12 +190,12 @@ public final class DivergedEventReplayer {
     loop.call(
         node,
         LogApi.RESTORE,
-        new LogApi.Append(partition.number(), events, false, true, true),
+        new LogApi.Append(partition.number(), batch.events(), false, true, true, batch.ofHome().toByteArray()),
         TIMEOUT,
         appended -> withConflicts.accept(conflictsIn(appended.outcomes())),
         refusal -> {
           leader.refusedBy(node, refusal);
-          loop.schedule(RETRY, () -> send(events, withConflicts));
+          loop.schedule(RETRY, () -> send(batch, withConflicts));
         });
   }
 

@@ -12,6 +12,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Disk;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,11 +29,12 @@ final class OldLog {
    * A stretch of the log.
    *
    * @param events sized events
+   * @param ofHome the places among them of those that were in the home stream
    * @param superseded home entries that follow those, and that the group went on without
    * @param next the entry after all that, or {@link ClosedLog#END}
    */
-  record Batch(byte[] events, List<byte[]> superseded, long next) {
-    static final Batch NONE = new Batch(new byte[0], List.of(), ClosedLog.END);
+  record Batch(byte[] events, BitSet ofHome, List<byte[]> superseded, long next) {
+    static final Batch NONE = new Batch(new byte[0], new BitSet(), List.of(), ClosedLog.END);
 
     boolean isEmpty() {
       return events.length == 0 && superseded.isEmpty();
@@ -229,6 +231,8 @@ final class OldLog {
   /** It takes the mirrored stream too, since the other data center may have lost part of that. */
   private Batch batchFrom(ClosedLog old, UncommittedEntryFilter succession) {
     ByteWriter events = new ByteWriter();
+    BitSet ofHome = new BitSet();
+    int count = 0;
     long index = next;
     while (index != ClosedLog.END) {
       ClosedLog.Found found = old.read(index);
@@ -236,22 +240,25 @@ final class OldLog {
       String flaw = found.flaw();
       if (found.entry() != null) {
         LogEntry entry = new LogEntry(index, found.entry());
-        if (!addEvents(entry, events)) {
+        Added added = addEvents(entry, events);
+        ofHome.set(count, count + added.count, entry.stream() == partition.home());
+        count += added.count;
+        if (added.hasForeign) {
           flaw = "it has events of another partition than " + partition.number();
         } else if (isSuperseded(entry, found.term(), succession)) {
           return new Batch(
-              Arrays.copyOf(events.array(), before), List.of(found.entry()), found.next());
+              Arrays.copyOf(events.array(), before), ofHome, List.of(found.entry()), found.next());
         }
       }
       if (before > 0 && (flaw != null || events.size() > MirrorApi.MIN_BYTES)) {
-        return new Batch(Arrays.copyOf(events.array(), before), List.of(), index);
+        return new Batch(Arrays.copyOf(events.array(), before), ofHome, List.of(), index);
       }
       if (flaw != null) {
         passOver(new Obstacle(flaw, false));
       }
       index = found.next();
     }
-    return new Batch(events.toArray(), List.of(), index);
+    return new Batch(events.toArray(), ofHome, List.of(), index);
   }
 
   /**
@@ -269,17 +276,23 @@ final class OldLog {
     return index >= replacedFrom || succession.hasServedAfter(mark, term);
   }
 
-  /** Whether all of the entry's events are of this partition. Others are left out. */
-  private boolean addEvents(LogEntry entry, ByteWriter events) {
-    boolean[] areOwn = {true};
+  private static final class Added {
+    int count;
+    boolean hasForeign;
+  }
+
+  /** Events of another partition are left out. */
+  private Added addEvents(LogEntry entry, ByteWriter events) {
+    Added added = new Added();
     entry.forEach((event, _, _, verdict) -> {
       if (partition.layout().partitionOf(event.actor()) != partition.number()) {
-        areOwn[0] = false;
+        added.hasForeign = true;
       } else if (verdict != LogEntry.REPEAT) {
         events.putSized(event.array(), event.offset(), event.length());
+        added.count++;
       }
     });
-    return areOwn[0];
+    return added;
   }
 
   private Disk raftFolder() {

@@ -56,14 +56,19 @@ public final class VisibleTarget {
         times.newestAt(fleet.now() - STRAGGLER_MILLIS - STRAGGLER_SLACKS * fleet.slackMillis());
     long target = ledger.newest().number();
     long lag = 0;
+    long slowest = target;
+    boolean areAllSlow = true;
     for (int number = 0; number < passedOver.length; number++) {
       Shard shard = ledger.shard(number);
       long limit = limit(number, shard.readable() & Shard.storeOf(shard.epoch()), overdue);
       target = Math.min(target, limit);
       lag = worksOn(number) ? Math.max(lag, times.lag(applied[number], fleet.now())) : lag;
+      slowest = worksOn(number) ? Math.min(slowest, applied[number]) : slowest;
+      areAllSlow &= passedOver[number] && worksOn(number);
     }
-    planner.noteStoreLag(lag);
-    return target;
+    planner.noteStores(lag, ledger.newest().number() - slowest);
+    // Passing over every shard would help no read, whereas reads can wait for one that works on.
+    return planner.isCatchingUp() && areAllSlow ? slowest : target;
   }
 
   public boolean isPassedOver(int shard) {

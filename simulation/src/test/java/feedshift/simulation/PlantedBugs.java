@@ -3,6 +3,7 @@ package feedshift.simulation;
 import feedshift.engine.Run;
 import feedshift.engine.Store;
 import feedshift.engine.Table;
+import feedshift.log.identity.IdentityMatches;
 import feedshift.runtime.Codec;
 import feedshift.runtime.DiskFile;
 import feedshift.views.Tables;
@@ -32,6 +33,10 @@ public final class PlantedBugs {
     IS_NEW.putIfAbsent(store, losesAStep);
     losesAStep &= !loses;
     store.appendTogether(loses ? List.of() : runs, mark);
+  }
+
+  public static boolean canBeRestored(IdentityMatches matches) {
+    return !matches.isAtHome();
   }
 
   public static void sync(DiskFile file) {}

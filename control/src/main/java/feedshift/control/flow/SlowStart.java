@@ -65,7 +65,7 @@ final class SlowStart {
     }
     baseMillis = Math.min(baseMillis, took);
     long extra = took - baseMillis;
-    if (extra > Math.max(limit, baseMillis)) {
+    if (extra > Math.max(2 * limit, baseMillis)) {
       // The events have turned dear, or a node has begun to starve. A small step tells which.
       restart();
       return;

@@ -1,5 +1,6 @@
 package feedshift.log.ingest;
 
+import feedshift.core.api.LogApi.AppendKey;
 import feedshift.core.api.LogApi.Outcome;
 import feedshift.core.event.EventView;
 import feedshift.log.identity.IdentityIndex;
@@ -55,10 +56,14 @@ final class Deduplicator {
     byte[] outcomes = new byte[events.count()];
     ByteReader in = new ByteReader(events.bytes());
     BitSet mayBeStored = committed.screen(events);
-    for (int i = 0; i < outcomes.length; i++) {
-      lookUpNext(in, mayBeStored.get(i), old);
-      long twinsFrom = request.hadOffsets().get(i) ? 0 : visibleMirrored;
-      outcomes[i] = (byte) judgeHome(request.isRestore(), twinsFrom).ordinal();
+    int i = 0;
+    for (AppendKey key : request.keys()) {
+      for (int end = i + key.events(); i < end; i++) {
+        lookUpNext(in, mayBeStored.get(i), old);
+        long twinsFrom = request.hadOffsets().get(i) ? 0 : visibleMirrored;
+        outcomes[i] = (byte) judgeHome(request.isRestore(), twinsFrom).ordinal();
+      }
+      entry.endAppend(key.value());
     }
     return outcomes;
   }

@@ -36,6 +36,7 @@ final class BacklogPace {
   private long shownAt;
   private double recentlyShown;
   private boolean hasTimer;
+  private boolean isYielding;
 
   /** A new leader may have taken over in the middle of one. */
   private boolean hasBacklog = true;
@@ -64,6 +65,22 @@ final class BacklogPace {
     return hasBacklog;
   }
 
+  /**
+   * Entries commit in bunches, and a write would wait while as many new ones are judged. A timer
+   * that a task sets runs only after the loop has read its sockets.
+   */
+  void yieldOnce() {
+    isYielding = hasBacklog;
+    if (isYielding) {
+      loop.execute(() -> loop.schedule(Duration.ZERO, this::goOn));
+    }
+  }
+
+  private void goOn() {
+    isYielding = false;
+    onWaited.run();
+  }
+
   /** Whether the entry at a position may enter the log now, given the visible cut's position. */
   boolean mayEnter(long position, long visible) {
     long now = host.nanoTime();
@@ -86,6 +103,6 @@ final class BacklogPace {
             onWaited.run();
           });
     }
-    return !isAhead;
+    return !isAhead && !isYielding;
   }
 }

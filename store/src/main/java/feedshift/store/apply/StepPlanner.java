@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a {@link ApplyBatch} runs: its source, its threads, its pace and its memory. */
@@ -46,6 +47,9 @@ final class StepPlanner {
   private final Throttle throttle;
   private final Room room;
   private final LogReserve reserve;
+
+  /** Control's word that reads wait for this node's returning copies. */
+  volatile boolean isAwaited;
 
   StepPlanner(StoreNode node, Copies copies, LogClient log, Throttle throttle, Room room) {
     this.room = room;
@@ -80,10 +84,9 @@ final class StepPlanner {
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
     ApplyBatch step =
         new ApplyBatch(node, owner, group, target, manner, new Spool(group.size(), space, most));
-    // A content shard is the longest task, and a worker gets three times a background thread's
-    // share.
+    // A worker gets three times a background thread's share.
     if (manner.isReplay() && areWorkersFree()) {
-      step.buildContentOn(host.workers());
+      step.hurryOn(host.workers());
     }
     return step;
   }
@@ -125,8 +128,10 @@ final class StepPlanner {
     // Nodes end their builds at different times, so later rounds share the log's cache instead.
     ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : unrelayed;
     relays.prepareFor(target.events());
+    Executor relayThreads = throttle.isHarmless() ? host.workers() : throttle.threads();
+    relays.spillTo(scratch, relayThreads);
     if (node.view() == null) {
-      relays.deriveOn(throttle.isHarmless() ? host.workers() : throttle.threads());
+      relays.deriveOn(relayThreads);
     }
     Throttle pace =
         isReturning
@@ -135,7 +140,11 @@ final class StepPlanner {
     if (pace != null) {
       log.repeatAt(pace::boundsForLog);
     }
-    Executor threads = pace == null ? host.background() : pace.threads();
+    Executor yielding = pace == null ? host.background() : pace.threads();
+    // After a power cut, cold code keeps all cores busy, and background threads hardly run.
+    BooleanSupplier isUrgent = () -> isReturning && isAwaited;
+    log.hurryWhile(isUrgent);
+    Executor threads = task -> (isUrgent.getAsBoolean() ? host.workers() : yielding).execute(task);
     return manner(true, source, threads, builders, pace, scratch);
   }
 

@@ -60,7 +60,7 @@ class BystandersTest {
     Cluster cluster = new Cluster(world, Shape.plain(64 << 10), new Diary(world));
     App app = new App(cluster);
     var start = new Http.Call("POST", "/v1/admin/migration/start", "admin", null, new byte[0]);
-    assertThat(app.answer(EAST, start).status()).isEqualTo(200);
+    assertThat(app.answer(EAST, start).status()).isEqualTo(202);
     world.runFor(Duration.ofSeconds(15));
     for (int node : cluster.nodes(EAST, Role.ROW)) {
       world.disk(node).setCapacity(world.disk(node).usedBytes());

@@ -1,12 +1,14 @@
 package feedshift.control.flow;
 
+import java.util.ArrayDeque;
+
 /**
- * How much of a backlog may be under way whatever speed the stores seem to have. A weight is only a
- * guess, and a few posts can take seconds. So a backlog starts with one of the other side's cuts,
- * and earns more as the stores apply it.
+ * How many of a backlog's cuts may be unapplied. A weight is only a guess, and a few posts can take
+ * seconds. But the other side's stores have applied each of its cuts in good time. So a backlog
+ * starts with one of them, and earns more as the stores here apply it.
  *
- * <p>A starved node takes long over any step, however small, and so seems slow. Only the time
- * beyond that of the smallest step counts here. Times are in milliseconds.
+ * <p>A starved node takes long over any step, however small. So only the time beyond that of the
+ * smallest step counts. Times are in milliseconds. See journal/backlogs.md.
  */
 final class SlowStart {
   private static final double MOST_GROWTH = 4;
@@ -14,64 +16,49 @@ final class SlowStart {
   /** A store that stands still tells nothing, and must not keep the backlog from the others. */
   private static final long STILL_MILLIS = 4000;
 
-  private final long mostWeight;
-  private long weight;
+  /** When each unapplied cut was admitted. */
+  private final ArrayDeque<Long> unapplied = new ArrayDeque<>();
 
-  /** The least time that a step has taken since the start. */
-  private long baseMillis;
+  private int most = Integer.MAX_VALUE;
+  private long baseMillis = Integer.MAX_VALUE;
 
-  /** The step that is being timed: when it entered a cut, and all that was then unapplied. */
+  /** The step that is being timed: when it was admitted, and how many cuts were then unapplied. */
   private long timedAt;
 
-  private long timedWeight;
-
-  SlowStart(long mostWeight) {
-    this.mostWeight = mostWeight;
-    restart();
-    weight = mostWeight;
-  }
+  private int timedCuts;
 
   void restart() {
-    weight = 1;
-    baseMillis = Integer.MAX_VALUE;
-    timedWeight = 0;
+    unapplied.clear();
+    most = 1;
+    timedCuts = 0;
   }
 
-  long weight() {
-    return weight;
+  boolean hasRoom() {
+    return unapplied.size() < most;
   }
 
-  boolean isOver() {
-    return weight == mostWeight;
-  }
-
-  /** Takes all the weight that is unapplied, now that more has been admitted. */
-  void admitted(long unappliedWeight, long now) {
-    if (timedWeight == 0 || timedAt == now) {
-      timedWeight = unappliedWeight;
+  void admitted(long now) {
+    unapplied.add(now);
+    if (timedCuts == 0 || timedAt == now) {
+      timedCuts = unapplied.size();
       timedAt = now;
     }
   }
 
-  /** Takes word that all that could be in a cut so long ago has been applied. */
+  /** Takes the limit, and word that all that could be in a cut so long ago has been applied. */
   void heard(long lag, long limit, long now) {
-    if (timedWeight == 0) {
-      return;
+    while (!unapplied.isEmpty() && unapplied.getFirst() <= now - lag) {
+      unapplied.remove();
     }
     long took = now - timedAt;
-    if (took < lag) {
-      weight = took > STILL_MILLIS ? mostWeight : weight;
-      return;
+    if (timedCuts > 0 && took >= lag) {
+      baseMillis = timedCuts == 1 ? took : Math.min(baseMillis, took);
+      double growth = Math.min(MOST_GROWTH, (double) limit / Math.max(1, took - baseMillis));
+      most = Math.max((int) Math.ceil(growth * timedCuts), growth < 1 ? 1 : most);
+      timedCuts = 0;
+    } else if (timedCuts > 0 && took > STILL_MILLIS) {
+      most = Integer.MAX_VALUE;
+      unapplied.clear();
     }
-    baseMillis = Math.min(baseMillis, took);
-    long extra = took - baseMillis;
-    if (extra > Math.max(2 * limit, baseMillis)) {
-      // The events have turned dear, or a node has begun to starve. A small step tells which.
-      restart();
-      return;
-    }
-    double growth = Math.min(MOST_GROWTH, (double) limit / Math.max(1, extra));
-    weight = Math.clamp((long) (growth * timedWeight), weight, mostWeight);
-    timedWeight = 0;
   }
 }

@@ -39,12 +39,12 @@ public final class Window {
   /** Work that is in a cut from the given time on. */
   private record Saved(long inCutAt, int kind, long weight) {}
 
+  private final long leastWeight;
   private final long transitMillis;
   private final double memoryMillis;
   private final ArrayDeque<Saved> unapplied = new ArrayDeque<>();
   private final long[] debts = new long[KINDS];
   private final double[] mix = new double[KINDS];
-  private long leastWeight;
   private long debt;
   private double mixWeight;
   private long limit;
@@ -69,15 +69,6 @@ public final class Window {
   public static int kindOf(long weight, long events) {
     long likes = weight / Math.max(1, events) / FlowApi.Load.LIGHT.assumedNanos;
     return Math.min(Long.SIZE - Long.numberOfLeadingZeros(likes), KINDS - 1);
-  }
-
-  public void setLeastWeight(long weight) {
-    leastWeight = weight;
-  }
-
-  /** The weight that is on its way to the log, or not applied yet. */
-  public long debt() {
-    return debt;
   }
 
   /** Whether more may be sent. An empty window always takes one piece, so that none starves. */

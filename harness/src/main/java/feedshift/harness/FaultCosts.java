@@ -109,11 +109,11 @@ record FaultCosts(Measurements measurements, long startMs) {
         fault.has("served_share")
             ? describeFlood(fault)
             : fault.has("reads_back_s")
-            ? " Reads failed until %s s after the start.".formatted(fault.path("reads_back_s"))
-            : fault.has("last_failed_call_s")
-                ? " Calls failed until %s s after the loss."
-                    .formatted(fault.path("last_failed_call_s"))
-                : "";
+                ? " Reads failed until %s s after the start.".formatted(fault.path("reads_back_s"))
+                : fault.has("last_failed_call_s")
+                    ? " Calls failed until %s s after the loss."
+                        .formatted(fault.path("last_failed_call_s"))
+                    : "";
     return String.format(
         Locale.ROOT,
         "%-14s caught up in %4.1f s.%s East: %s. West: %s",

@@ -45,7 +45,13 @@ final class FaultPlayer {
       long settled,
       ReadFlood.@Nullable Outcome flood) {
     Played(
-        PlannedFault fault, String node, double progress, long began, long ended, long mended, long settled) {
+        PlannedFault fault,
+        String node,
+        double progress,
+        long began,
+        long ended,
+        long mended,
+        long settled) {
       this(fault, node, progress, began, ended, mended, settled, null);
     }
   }

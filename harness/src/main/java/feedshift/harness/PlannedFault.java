@@ -79,12 +79,13 @@ record PlannedFault(Harm harm, String role, Duration length) {
     }
     String word = Objects.requireNonNullElse(parts.group(2), parts.group(1));
     Harm harm = Harm.valueOf(word.toUpperCase(Locale.ROOT).replace('-', '_'));
-    int usualS = switch (harm) {
-      case PARTITION -> PARTITION_S;
-      case ZONE -> ZONE_S;
-      case OVERLOAD -> OVERLOAD_S;
-      default -> NODE_FAULT_S;
-    };
+    int usualS =
+        switch (harm) {
+          case PARTITION -> PARTITION_S;
+          case ZONE -> ZONE_S;
+          case OVERLOAD -> OVERLOAD_S;
+          default -> NODE_FAULT_S;
+        };
     int seconds = parts.group(4) == null ? usualS : Integer.parseInt(parts.group(4));
     if (seconds > LONGEST_S) {
       throw new RunFailed("a fault may last " + LONGEST_S + " seconds at most");

@@ -54,10 +54,10 @@ final class ReadFlood {
   Outcome play(Duration length) {
     sources.forEach(source -> source.loop.execute(source::sendDue));
     offer(BOUNDLESS_RATE, CALM_CONNECTIONS, WARM_UP);
-    long best =
-        Math.max(
-            offer(BOUNDLESS_RATE, CALM_CONNECTIONS, CALM).getTotalCount(),
-            offer(BOUNDLESS_RATE, CALM_CONNECTIONS, CALM).getTotalCount());
+    long best = 0;
+    for (int spell = 0; spell < 2; spell++) {
+      best = Math.max(best, offer(BOUNDLESS_RATE, CALM_CONNECTIONS, CALM).getTotalCount());
+    }
     double bestRate = (double) best / CALM.toSeconds();
     Histogram served = offer(FACTOR * bestRate, FLOOD_CONNECTIONS, length);
     isOver = true;

@@ -190,7 +190,15 @@ public final class DivergedEventReplayer {
     loop.call(
         node,
         LogApi.RESTORE,
-        new LogApi.Append(partition.number(), batch.events(), false, true, true, List.of(), null, batch.ofHome().toByteArray()),
+        new LogApi.Append(
+            partition.number(),
+            batch.events(),
+            false,
+            true,
+            true,
+            List.of(),
+            null,
+            batch.ofHome().toByteArray()),
         TIMEOUT,
         appended -> withConflicts.accept(conflictsIn(appended.outcomes())),
         refusal -> {

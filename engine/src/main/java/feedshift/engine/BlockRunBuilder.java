@@ -22,6 +22,11 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
       return null;
     }
 
+    /** How far it packs the tables that have a packing. */
+    default Packing.Level level() {
+      return Packing.Level.NONE;
+    }
+
     /** Comes after the last segment of a table whose blocks are packed. */
     default void addDictionary(Table table, byte[] dictionary) {}
 
@@ -79,7 +84,7 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     packed = null;
     switch (output.packingOf(next)) {
       case null -> {}
-      case Packing.OfValues packing -> valuePacker = packing.newPacker();
+      case Packing.OfValues packing -> valuePacker = packing.newPacker(output.level());
       case Packing.OfBlocks packing -> {
         packed = new PackedBlockWriter(packing);
         blockBytes = packing.valueBytes();
@@ -101,8 +106,8 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   }
 
   @Override
-  public boolean packsValues() {
-    return valuePacker != null;
+  public Packing.Level packingOfValues() {
+    return valuePacker == null ? Packing.Level.NONE : output.level();
   }
 
   private void store(long row, long column, byte[] value, int offset, int length) {

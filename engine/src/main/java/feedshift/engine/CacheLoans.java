@@ -36,6 +36,12 @@ public final class CacheLoans {
       return memory.bytes().asSlice(0, size);
     }
 
+    /** Gives the memory back while readers may still be at it, who then find zeros. */
+    public void empty() {
+      forget(this);
+      memory.resize(0);
+    }
+
     /** Call it once, when nothing uses the memory any more. */
     @Override
     public void close() {
@@ -63,7 +69,7 @@ public final class CacheLoans {
   /**
    * At least so many bytes, or null if the cache has no room for them.
    *
-   * @param onRecall closes the loan, unless that has happened. It runs on a thread that fills the
+   * @param onRecall closes or empties the loan, unless that has happened. It runs on a thread that fills the
    *     cache, and may write to a disk
    */
   public @Nullable Loan borrow(long leastBytes, Consumer<Loan> onRecall) {

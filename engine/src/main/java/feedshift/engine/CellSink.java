@@ -5,8 +5,13 @@ package feedshift.engine;
 public interface CellSink {
   void add(long row, long column, byte[] value, int offset, int length);
 
-  /** Whether it applies a {@link Packing.OfValues}. A writer that packs first saves it the work. */
-  default boolean packsValues() {
-    return false;
+  /** How far it wants values with a {@link Packing.OfValues} packed. A file packs what a writer has not. */
+  default Packing.Level packingOfValues() {
+    return Packing.Level.NONE;
+  }
+
+  /** It prefers shorter values than this as they are. */
+  default int leastPackedBytes() {
+    return 0;
   }
 }

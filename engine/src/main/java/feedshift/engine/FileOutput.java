@@ -33,7 +33,7 @@ final class FileOutput implements BlockRunBuilder.Output {
   private final IntArrayList segmentsOfTable = new IntArrayList();
   private final ByteWriter directory = new ByteWriter();
   private final ByteWriter dictionaries = new ByteWriter();
-  private final boolean isPacked;
+  private final Packing.Level level;
   private final boolean isFirst;
   private final WrittenBlocks kept;
   private final List<CellIndex.Sizes> sizes = new ArrayList<>();
@@ -53,13 +53,18 @@ final class FileOutput implements BlockRunBuilder.Output {
     this.folder = folder;
     name = folder.newFileName();
     kept = new WrittenBlocks(folder.host.heapBytes() / KEPT_HEAP_PART / folder.host.cores());
-    isPacked = folder.packs();
-    RowFile.writeHeader(isPacked, slice);
+    level = folder.packingLevel();
+    RowFile.writeHeader(folder.levelInHeader(level), slice);
   }
 
   @Override
   public @Nullable Packing packingOf(Table table) {
-    return isPacked ? folder.packingOf(table.id()) : null;
+    return level == Packing.Level.NONE ? null : folder.packingOf(table.id());
+  }
+
+  @Override
+  public Packing.Level level() {
+    return level;
   }
 
   @Override

@@ -81,20 +81,32 @@ final class Garbage {
       }
     }
     mergedBytes = 0;
-    // A merged row is not packed yet, and would seem to have grown beside those that are.
-    Packing.ValuePacker packer =
-        table.packing() instanceof Packing.OfValues packing ? packing.newPacker() : _ -> {};
-    ByteReader cell = new ByteReader();
-    TableMerge.merge(
-        table,
-        cursors,
-        lastRow,
-        true,
-        (_, _, value, offset, length) -> {
-          packer.pack(cell.wrap(value, offset, length));
-          mergedBytes += KEY_BYTES + cell.remaining();
-        },
-        pacer);
+    TableMerge.merge(table, cursors, lastRow, true, new Scales(table), pacer);
     return mergedBytes;
+  }
+
+  /** Packs as a new file would, or a merged row would seem to have grown beside the others. */
+  private final class Scales implements CellSink {
+    private final Packing.Level level = largest.packingLevel();
+    private final Packing.ValuePacker packer;
+    private final ByteReader cell = new ByteReader();
+
+    Scales(Table table) {
+      packer =
+          level != Packing.Level.NONE && table.packing() instanceof Packing.OfValues packing
+              ? packing.newPacker(level)
+              : _ -> {};
+    }
+
+    @Override
+    public void add(long row, long column, byte[] value, int offset, int length) {
+      packer.pack(cell.wrap(value, offset, length));
+      mergedBytes += KEY_BYTES + cell.remaining();
+    }
+
+    @Override
+    public Packing.Level packingOfValues() {
+      return level;
+    }
   }
 }

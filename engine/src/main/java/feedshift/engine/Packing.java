@@ -9,10 +9,23 @@ import java.util.function.Supplier;
  * packed. A packing is part of the stored format, so its table keeps it for good.
  */
 public sealed interface Packing {
+  /** How far a store packs the cells that it is given, in rising order. */
+  enum Level {
+    NONE,
+    WHOLE,
+
+    /**
+     * Values also lose what only saves their readers time, and never changes an answer. Releases
+     * before 0.12.0 cannot read them.
+     */
+    LEAN
+  }
+
   /** Rewrites single values into a form that the table's readers and its merger take as it is. */
   @FunctionalInterface
   non-sealed interface OfValues extends Packing {
-    ValuePacker newPacker();
+    /** Takes a level other than none. */
+    ValuePacker newPacker(Level level);
   }
 
   /**

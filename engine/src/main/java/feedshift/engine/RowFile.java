@@ -15,11 +15,12 @@ final class RowFile {
   /**
    * What a file's ends say, by table id.
    *
+   * @param level none of its values is packed further
    * @param directories has null for a table without cells
    * @param dictionaries has null for a table whose blocks are not packed
    */
   record Contents(
-      boolean isPacked, @Nullable Directory[] directories, @Nullable ByteReader[] dictionaries) {}
+      Packing.Level level, @Nullable Directory[] directories, @Nullable ByteReader[] dictionaries) {}
 
   /** Copies some of a file's bytes. */
   @FunctionalInterface
@@ -51,8 +52,8 @@ final class RowFile {
     }
   }
 
-  /** The version of a file whose tables are packed. */
-  static final int VERSION = 3;
+  /** Each {@link Packing.Level} has its own version, and this is the highest. */
+  static final int VERSION = 4;
 
   private static final int PLAIN_VERSION = 2;
   private static final int MAGIC = 0x57525346;
@@ -61,9 +62,9 @@ final class RowFile {
 
   private RowFile() {}
 
-  static void writeHeader(boolean isPacked, ByteWriter out) {
+  static void writeHeader(Packing.Level level, ByteWriter out) {
     int start = out.size();
-    seal(out.putInt(MAGIC).putInt(isPacked ? VERSION : PLAIN_VERSION), start);
+    seal(out.putInt(MAGIC).putInt(PLAIN_VERSION + level.ordinal()), start);
   }
 
   /**
@@ -109,7 +110,7 @@ final class RowFile {
     while (in.hasRemaining()) {
       dictionaries[in.getIndex(segments.length)] = new ByteReader(in.getSized());
     }
-    return new Contents(version == VERSION, directories, dictionaries);
+    return new Contents(Packing.Level.values()[version - PLAIN_VERSION], directories, dictionaries);
   }
 
   /** Whether the range's last four bytes are the checksum of the rest. */

@@ -1,5 +1,6 @@
 package feedshift.liststore;
 
+import feedshift.engine.Packing;
 import feedshift.engine.CellSink;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteWriter;
@@ -56,6 +57,17 @@ final class BlockWriter implements CellSink, WithheldEntries.Counter {
       buffer.put(value, offset, length);
     }
     flush(blocks.pieceBytes);
+  }
+
+  @Override
+  public Packing.Level packingOfValues() {
+    return blocks.packing.get();
+  }
+
+  /** A short link stays plain, so that a new entry can be put before it without decoding it. */
+  @Override
+  public int leastPackedBytes() {
+    return Appender.SHORT_LINK_BYTES;
   }
 
   @Override

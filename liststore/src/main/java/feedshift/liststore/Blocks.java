@@ -1,5 +1,7 @@
 package feedshift.liststore;
 
+import feedshift.engine.Packing;
+import java.util.function.Supplier;
 import feedshift.engine.Table;
 import java.lang.invoke.VarHandle;
 
@@ -52,13 +54,17 @@ final class Blocks {
   final Allocator allocator;
   final Retired retired;
 
+  /** How far long chunks of feeds are packed. */
+  final Supplier<Packing.Level> packing;
+
   /** Stands for the shard without keeping it on the heap. */
   final Object stamp = new Object();
 
   /** The most content of a short block, and that of every piece but a chain's last. */
   final int pieceBytes;
 
-  Blocks(Pages pages) {
+  Blocks(Pages pages, Supplier<Packing.Level> packing) {
+    this.packing = packing;
     this.pages = pages;
     allocator = new Allocator(pages);
     retired = new Retired(pages, allocator);

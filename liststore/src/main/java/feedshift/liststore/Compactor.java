@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * more of both, since its appends join rows and fill gaps anyway.
  */
 final class Compactor {
-  /** The least that a removal and its entry take. */
+  /** About what a removal and its entry take. */
   private static final int VOID_BYTES = 26;
 
   /**

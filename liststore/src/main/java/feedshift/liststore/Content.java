@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Content {
   private static final int LEAST_WINDOW_BYTES = 512;
 
+  private static final int SLACK_BYTES = 2 * Long.BYTES;
+
   private final Blocks blocks;
   private final ByteReader reader = new ByteReader();
 
@@ -56,8 +58,9 @@ final class Content {
   }
 
   private void fill(int at, int count) {
-    if (window.length < count) {
-      window = new byte[count + count / 2];
+    // A packed chunk's reader takes whole words.
+    if (window.length < count + SLACK_BYTES) {
+      window = new byte[count + count / 2 + SLACK_BYTES];
     }
     from = at;
     to = at + count;

@@ -1,5 +1,9 @@
 package feedshift.views;
 
+import feedshift.views.digest.Sums;
+import feedshift.core.feed.RestaurantTag;
+import java.util.function.Predicate;
+import feedshift.engine.Packing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,11 +65,16 @@ class RowPackingTest {
 
   private record Key(long row, long column) {}
 
-  private record Entry(long row, FeedKey key, int tag, boolean isRemoval) {}
+  private record Entry(long row, FeedKey key, int tag, boolean isRemoval) {
+    Entry untagged() {
+      return new Entry(row, key, RestaurantTag.NONE, isRemoval);
+    }
+  }
 
   private SimWorld world = new SimWorld(1);
   private SplittableRandom random = new SplittableRandom(1);
   private boolean packs = true;
+  private Packing.Level level = Packing.Level.WHOLE;
   private RowStore store = open();
 
   private RowStore open() {
@@ -77,7 +86,7 @@ class RowPackingTest {
             damage -> {
               throw damage;
             });
-    return RowStore.open(world.host(0), world.disk(0), Tables.all(), options.packing(() -> packs));
+    return RowStore.open(world.host(0), world.disk(0), Tables.all(), options.withPacking(() -> packs ? level : Packing.Level.NONE));
   }
 
   private void startAnew(long seed) {
@@ -192,6 +201,7 @@ class RowPackingTest {
 
   @Property(tries = 300)
   void anyFeedsComeBack(@ForAll long seed) {
+    level = seed % 2 == 0 ? Packing.Level.LEAN : Packing.Level.WHOLE;
     startAnew(seed);
     List<Entry> entries = new ArrayList<>();
     for (int row = 0; row < 20; row++) {
@@ -219,7 +229,12 @@ class RowPackingTest {
 
     append(FeedTables.HOME, random.nextBoolean(), out -> write(entries, out));
 
-    assertThat(storedEntries()).isEqualTo(entries);
+    List<Entry> stored = storedEntries();
+    assertThat(stored).hasSameSizeAs(entries);
+    for (int i = 0; i < stored.size(); i++) {
+      boolean mayLoseTag = level == Packing.Level.LEAN && stored.get(i).tag == RestaurantTag.NONE;
+      assertThat(stored.get(i)).isEqualTo(mayLoseTag ? entries.get(i).untagged() : entries.get(i));
+    }
     RowHash ofPlain = new RowHash();
     write(entries, hashing(ofPlain, seed));
     RowHash ofPacked = new RowHash();
@@ -230,11 +245,48 @@ class RowPackingTest {
     assertThat(ofPacked.takeEntries()).isEqualTo(entries.size());
   }
 
+  @Example
+  void feedsLoseTheirTagsAsTheyAreMergedAndNothingElse() {
+    List<Entry> entries = new ArrayList<>();
+    for (int row = 0; row < 20; row++) {
+      for (int i = 0; i < 200; i++) {
+        // The first row is a restaurant's, whose one tag costs nothing.
+        int tag = row == 0 ? 7 : random.nextInt(1 << 20);
+        entries.add(new Entry(row, new FeedKey(START - i, anyNumber(), i % 9), tag, false));
+      }
+    }
+    Predicate<Entry> isNew = entry -> entry.row % 2 == 0 && entry.key.author() == 0;
+    append(FeedTables.HOME, false, out -> write(entries.stream().filter(isNew.negate()).toList(), out));
+    append(FeedTables.HOME, false, out -> write(entries.stream().filter(isNew).toList(), out));
+    assertThat(storedEntries()).isEqualTo(entries);
+    long bytesWithTags = store.bytes();
+    long[] digestWithTags = digest();
+
+    level = Packing.Level.LEAN;
+    store.compactFully();
+    restart();
+
+    assertThat(storedEntries())
+        .isEqualTo(
+            entries.stream()
+                .map(it -> it.row == 0 ? it : it.untagged())
+                .toList());
+    assertThat(bytesWithTags - store.bytes()).isGreaterThan(3 * 19 * 199);
+    assertThat(digest()).isEqualTo(digestWithTags);
+  }
+
+  private long[] digest() {
+    try (Snapshot snapshot = store.read(store.version());
+        Sums<Digest> sums = Digest.of(snapshot, Pacer.NONE)) {
+      return sums.result().buckets();
+    }
+  }
+
   /** It takes a few entries singly, as a merge would. Some rows run on, and so are out of order. */
   private static CellSink hashing(RowHash hash, long seed) {
     SplittableRandom choices = new SplittableRandom(seed);
-    return (_, column, value, at, length) -> {
-      if (column == 0 && choices.nextBoolean()) {
+    return (row, column, value, at, length) -> {
+      if (column == 0 && Bytes.mix(seed, row) < 0) {
         hash.startRow();
       }
       Chunk chunk = new Chunk().open(new ByteReader(value, at, length));
@@ -450,17 +502,29 @@ class RowPackingTest {
    */
   @Example
   void aFileOfTheFirstReleaseThatPackedStillReadsTheSame() throws IOException {
+    openStored("/version-3.rows.gz");
+
+    assertThat(checksumOfAll()).isEqualTo(8064300977435509458L);
+  }
+
+  /** This one of release 0.12.0 has lean chunks: long and short, with one tag and with none. */
+  @Example
+  void aFileOfTheFirstReleaseWithLeanChunksStillReadsTheSame() throws IOException {
+    openStored("/version-4.rows.gz");
+
+    assertThat(checksumOfAll()).isEqualTo(-7729838581536673031L);
+  }
+
+  private void openStored(String name) throws IOException {
     store.close();
     try (InputStream in =
-            new GZIPInputStream(getClass().getResourceAsStream("/version-3.rows.gz"));
+            new GZIPInputStream(getClass().getResourceAsStream(name));
         DiskFile file = world.disk(0).open(SavedFiles.nameOf(0))) {
       byte[] content = in.readAllBytes();
       file.write(0, content, 0, content.length);
     }
     SavedFiles.complete(world.disk(0), 1, new byte[] {1});
     store = open();
-
-    assertThat(checksumOfAll()).isEqualTo(8064300977435509458L);
   }
 
   private long checksumOfAll() {

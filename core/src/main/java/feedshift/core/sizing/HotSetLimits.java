@@ -1,5 +1,7 @@
 package feedshift.core.sizing;
 
+import java.util.Objects;
+import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import java.util.Arrays;
@@ -16,6 +18,14 @@ public final class HotSetLimits {
   private static final int MOST_GATEWAYS = 24;
 
   private HotSetLimits() {}
+
+  /** Whether every gateway for reads of a data center has a set. */
+  public static boolean serveAllReads(Layout layout, Dc dc) {
+    return Arrays.stream(layout.nodes(dc, Role.GATEWAY))
+        .filter(gateway -> !layout.isWriteGateway(gateway))
+        .allMatch(gateway ->
+            allow(layout, gateway) && !Objects.equals(layout.node(gateway).hotSetMb(), 0));
+  }
 
   /** A gateway for writes gets no pages. */
   public static boolean allow(Layout layout, int gateway) {

@@ -17,7 +17,8 @@ import java.util.function.Predicate;
  *
  * <p>Each item has a rank, which is a time in seconds. Once the ring is nearly full, its tail is
  * swept: the lowest eighth of the ranks is dropped, and the others move to the head. So the newest
- * stay, in whatever order they came.
+ * stay, in whatever order they came. Restaurants all stay while they are few, since a page that
+ * gathers an old post would otherwise need one more round trip for its restaurant.
  */
 final class ItemTable {
   // A record's fields, by their offsets.
@@ -41,6 +42,7 @@ final class ItemTable {
   private static final int SWEPT_PER_BYTE = 16;
 
   private static final int DROPPED_PARTS = 8;
+  private static final int SPARED_RESTAURANT_PARTS = 6;
   private static final int SAMPLE_SIZE = 256;
   private static final int SAMPLES_PER_TURN = 256;
   private static final long GROWTH_BYTES = 2 << 20;
@@ -62,6 +64,8 @@ final class ItemTable {
 
   /** The sweep drops this rank and lower ones. */
   private long droppedRank;
+
+  private boolean sparesRestaurants;
 
   /** Takes a reservation that has no memory yet, which it grows as the ring fills. */
   ItemTable(ItemIndex index, Reservation memory, long bytes) {
@@ -256,7 +260,7 @@ final class ItemTable {
     long at = position % ringBytes;
     int size = sizeAt(at);
     long slot = slotOfRecord(at);
-    if (slot >= 0 && keepsNewer && rank(at) > droppedRank && freeBytes() >= size) {
+    if (slot >= 0 && keepsNewer && (rank(at) > droppedRank || isSpared(at)) && freeBytes() >= size) {
       long to = append(size);
       MemorySegment.copy(ring, at, ring, to, size);
       index.set(slot, index.entry(slot), to);
@@ -265,6 +269,10 @@ final class ItemTable {
       items--;
     }
     tail = position + size;
+  }
+
+  private boolean isSpared(long at) {
+    return sparesRestaurants && ring.get(JAVA_LONG, at + POST) == Item.RESTAURANT;
   }
 
   /** The slot that leads to a record, or -1 if the record has been replaced or removed. */
@@ -279,14 +287,18 @@ final class ItemTable {
   /** The index is in the order of hashes, so any stretch of it is a random sample. */
   private void sampleRanks() {
     nextSample = tail + ringBytes / SAMPLES_PER_TURN;
-    long[] ranks = new long[(int) Math.min(SAMPLE_SIZE, items)];
+    long[] sample = new long[(int) Math.min(SAMPLE_SIZE, items)];
     long slot = index.home(Bytes.mix(tail));
-    for (int found = 0; found < ranks.length; slot = index.next(slot)) {
+    int restaurants = 0;
+    for (int found = 0; found < sample.length; slot = index.next(slot)) {
       if (index.entry(slot) != ItemIndex.NONE) {
-        ranks[found++] = rank(ItemIndex.offset(index.entry(slot)));
+        long at = ItemIndex.offset(index.entry(slot));
+        sample[found++] = at;
+        restaurants += ring.get(JAVA_LONG, at + POST) == Item.RESTAURANT ? 1 : 0;
       }
     }
-    Arrays.sort(ranks);
+    sparesRestaurants = restaurants * SPARED_RESTAURANT_PARTS <= sample.length;
+    long[] ranks = Arrays.stream(sample).filter(at -> !isSpared(at)).map(this::rank).sorted().toArray();
     droppedRank = ranks.length == 0 ? 0 : ranks[ranks.length / DROPPED_PARTS];
   }
 

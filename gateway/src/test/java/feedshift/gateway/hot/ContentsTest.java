@@ -1,5 +1,6 @@
 package feedshift.gateway.hot;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.Cut;
@@ -154,6 +155,33 @@ class ContentsTest {
     assertThat(set.bytes()).isLessThanOrEqualTo(1 << 20);
     assertThat(set.table.items()).isBetween(3500L, 4500L);
     assertThat(LongStream.range(17_000, 20_000))
+        .allMatch(id -> set.table.read(new Item().name(1, id)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5000})
+  void restaurantsOutlastNewerPostsUnlessTheyCrowdThemOut(int restaurants) {
+    long[] now = {History.FIRST_MILLIS};
+    Contents set = new Contents(new SimWorld(1).host(0)::reserve, () -> now[0], 1 << 20);
+    set.startAt(History.cut(1), 0);
+    for (long key = 0; key < restaurants; key++) {
+      set.admit(new Item().name(key, Item.RESTAURANT), History.cut(1));
+    }
+    for (long id = 0; id < 20_000; id++) {
+      ByteWriter state = new ByteWriter();
+      now[0] += 1000;
+      new Event(1, id, now[0], EventType.CHECKIN, 1, 0, 0, new byte[150], null).writeSized(state);
+      Item item = new Item().name(1, id);
+      item.state = state.toArray();
+      set.admit(item, History.cut(1));
+    }
+
+    assertThat(
+            LongStream.range(0, restaurants)
+                .filter(key -> set.table.read(new Item().name(key, Item.RESTAURANT)))
+                .count())
+        .isBetween(200L, 1000L);
+    assertThat(LongStream.range(17_500, 20_000))
         .allMatch(id -> set.table.read(new Item().name(1, id)));
   }
 

@@ -179,6 +179,15 @@ class ReadPathTest {
   }
 
   @Test
+  void aRestaurantWithoutATagIsAskedForByItsId() {
+    String restaurant = "'restaurant':" + FakeStore.UNTAGGED_RESTAURANT;
+    sim.write(event(1, 1, "checkin", restaurant), event(2, 1, "checkin", restaurant));
+    cluster.show();
+    assertThat(sim.get("/v1/users/1/posts").number("/entries/0/counters/restaurant/checkins"))
+        .isEqualTo(2);
+  }
+
+  @Test
   void aRestaurantThatItsTagDoesNotFindIsAskedForByItsId() {
     String restaurant = "'restaurant':" + FakeStore.CROWDED_OUT_RESTAURANT;
     sim.write(event(1, 1, "checkin", restaurant), event(2, 1, "checkin", restaurant));

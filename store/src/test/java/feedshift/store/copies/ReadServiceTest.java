@@ -1,5 +1,6 @@
 package feedshift.store.copies;
 
+import feedshift.engine.Packing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,7 +30,7 @@ class ReadServiceTest {
   private final Host host = world.host(0);
   private final Loop loop = host.newLoop("store");
   private final Copies copies =
-      new Copies(loop, layout, () -> new ListStorage(host, new ListBudget(64 << 20), 1));
+      new Copies(loop, layout, () -> new ListStorage(host, new ListBudget(64 << 20), 1, () -> Packing.Level.WHOLE));
   private final ReadService reads =
       new ReadService(new StoreNode(host, loop, layout, Role.LIST), copies);
 

@@ -1,5 +1,6 @@
 package feedshift.store.space;
 
+import feedshift.runtime.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.Cut;
@@ -85,7 +86,9 @@ class CompactionPauseTest {
     try (RunBuilder run = store.newRun(0, Pacer.NONE)) {
       RowWriter writer = new RowWriter().start(feed, new Markers(), run.table(FeedTables.HOME));
       for (int post = posts; post > 0; post--) {
-        writer.add(post, post, 1, 0, areRemovals);
+        // Such an entry takes about 13 bytes, packed or not.
+        long random = Bytes.mix(post) >>> 1;
+        writer.add((long) post << 15, random, 1, (int) random & 0xffffff, areRemovals);
       }
       writer.finish();
       store.append(run.finish(), new byte[] {1});

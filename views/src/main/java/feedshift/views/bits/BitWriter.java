@@ -70,36 +70,57 @@ public final class BitWriter {
 
   /** Writes the width that the widest of some numbers needs, and then each in that width. */
   public BitWriter putList(long[] values, int count) {
+    return putList(values, 0, count);
+  }
+
+  /** The same for a range of an array. */
+  public BitWriter putList(long[] values, int from, int to) {
     long all = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       all |= values[i];
     }
-    return putNarrow(width(all), WIDTH_BITS).putAll(values, count, width(all));
+    putNarrow(width(all), WIDTH_BITS);
+    return width(all) > MOST_NARROW_BITS
+        ? putAllWide(values, from, to, width(all))
+        : putAllNarrow(values, from, to, width(all));
   }
 
   /** The loop keeps the writer's state in registers. */
-  private BitWriter putAll(long[] values, int count, int width) {
+  private BitWriter putAllNarrow(long[] values, int from, int to, int width) {
     byte[] out = bytes;
-    int to = at;
+    int end = at;
     long word = pending;
     int bits = pendingBits;
-    boolean isWide = width > MOST_NARROW_BITS;
-    for (int i = 0; i < count; i++) {
-      long value = values[i];
-      if (isWide) {
-        out[to++] = (byte) (word | value << bits);
-        word = value >>> (Byte.SIZE - bits);
-        bits += width - Byte.SIZE;
-      } else {
-        word |= value << bits;
-        bits += width;
-      }
-      Bytes.setLong(out, to, word);
-      to += bits >>> 3;
+    for (int i = from; i < to; i++) {
+      word |= values[i] << bits;
+      bits += width;
+      Bytes.setLong(out, end, word);
+      end += bits >>> 3;
       word >>>= bits & ~7;
       bits &= 7;
     }
-    at = to;
+    return standAt(end, word, bits);
+  }
+
+  /** Each number fills seven bytes or eight, and what is left of it begins the next word. */
+  private BitWriter putAllWide(long[] values, int from, int to, int width) {
+    byte[] out = bytes;
+    int end = at;
+    long word = pending;
+    int bits = pendingBits;
+    for (int i = from; i < to; i++) {
+      long value = values[i];
+      Bytes.setLong(out, end, word | value << bits);
+      end += (bits + width) >>> 3;
+      bits = (bits + width) & 7;
+      word = value >>> 1 >>> (width - 1 - bits);
+    }
+    Bytes.setLong(out, end, word);
+    return standAt(end, word, bits);
+  }
+
+  private BitWriter standAt(int end, long word, int bits) {
+    at = end;
     pending = word;
     pendingBits = bits;
     return this;

@@ -6,6 +6,9 @@ import java.util.Arrays;
 
 /** The entries of the {@link Chunk} that is being written. One draft serves many in turn. */
 final class ChunkDraft {
+  /** The bit of an entry's details that makes it a removal. */
+  static final int REMOVAL = 1;
+
   private static final int SLOT_BITS = 12;
   private static final int FIRST_ROOM = 8;
 
@@ -13,17 +16,26 @@ final class ChunkDraft {
   long[] times = new long[FIRST_ROOM];
   long[] ids = new long[FIRST_ROOM];
 
-  /** Each entry's place in {@code authors}, over its tag. */
-  int[] authorsAndTags = new int[FIRST_ROOM];
+  /** Each entry's place in {@code authors}. */
+  int[] authorNumbers = new int[FIRST_ROOM];
 
-  /** For each entry, 1 if it is a removal, and else 0. */
-  byte[] removals = new byte[FIRST_ROOM];
+  /** Each entry's {@link #detailsOf details}. */
+  int[] details = new int[FIRST_ROOM];
 
   int authorCount;
   long[] authors = new long[FIRST_ROOM];
 
   /** A hash table of places in {@code authors}. Stale slots do no harm, so it is never cleared. */
   private final byte[] slots = new byte[1 << SLOT_BITS];
+
+  /** An entry's tag and whether it is a removal, in one number. */
+  static int detailsOf(int tag, boolean isRemoval) {
+    return tag << 1 | (isRemoval ? REMOVAL : 0);
+  }
+
+  static int tagOf(int details) {
+    return details >>> 1;
+  }
 
   void clear() {
     count = 0;
@@ -32,27 +44,28 @@ final class ChunkDraft {
 
   /** Adds an entry that comes later in the feed than the last, to fewer than a chunk's most. */
   void add(long time, long id, long author, int tag, boolean isRemoval) {
+    makeRoom(count + 1);
     int entry = count++;
-    if (entry == times.length) {
-      grow();
-    }
     times[entry] = time;
     ids[entry] = id;
-    authorsAndTags[entry] = numberOf(author) << RestaurantTag.BITS | tag;
-    removals[entry] = (byte) (isRemoval ? 1 : 0);
+    authorNumbers[entry] = numberOf(author);
+    details[entry] = detailsOf(tag, isRemoval);
   }
 
-  private void grow() {
-    int room = Chunk.MOST_ENTRIES;
-    times = Arrays.copyOf(times, room);
-    ids = Arrays.copyOf(ids, room);
-    authorsAndTags = Arrays.copyOf(authorsAndTags, room);
-    removals = Arrays.copyOf(removals, room);
-    authors = Arrays.copyOf(authors, room);
+  /** Makes the arrays long enough for so many entries and authors. */
+  void makeRoom(int entries) {
+    if (entries > times.length) {
+      int room = entries > Chunk.MOST_ENTRIES ? Chunk.MOST_LEAN_ENTRIES + 1 : Chunk.MOST_ENTRIES;
+      times = Arrays.copyOf(times, room);
+      ids = Arrays.copyOf(ids, room);
+      authorNumbers = Arrays.copyOf(authorNumbers, room);
+      details = Arrays.copyOf(details, room);
+      authors = Arrays.copyOf(authors, room);
+    }
   }
 
-  /** Two authors with one slot may each be listed more than once, which only costs a few bytes. */
-  private int numberOf(long author) {
+  /** Lists an author who is new. Two authors with one slot may each be listed more than once, which only costs a few bytes. */
+  int numberOf(long author) {
     int slot = (int) ((author * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - SLOT_BITS));
     int number = slots[slot] & 0xff;
     // Whether an author is new cannot be guessed, so a mask decides and not a branch.
@@ -65,19 +78,33 @@ final class ChunkDraft {
     return number;
   }
 
-  /** The chunk's first word, without its number of authors. */
+  /** Lets a writer see only the first entries, and then keeps only the others. */
+  void splitAt(int first, Runnable writer) {
+    int all = count;
+    long[] listed = authors.clone();
+    count = first;
+    authorCount = 1 + Arrays.stream(authorNumbers, 0, first).max().orElseThrow();
+    writer.run();
+    clear();
+    for (int i = first; i < all; i++) {
+      add(times[i], ids[i], listed[authorNumbers[i]], tagOf(details[i]), (details[i] & REMOVAL) != 0);
+    }
+  }
+
+  /** The chunk's first word, without its numbers of entries and authors. */
   long head() {
-    return times[0] << Chunk.TIME_SHIFT | count;
+    return times[0] << Chunk.TIME_SHIFT;
   }
 
   /** Writes at least one entry as a chunk that is not packed. */
   void writePlain(ByteWriter out) {
-    out.putLong(head() | (long) authorCount << Byte.SIZE);
+    out.putLong(head() | (long) authorCount << Byte.SIZE | count);
     long lastTime = times[0];
     for (int i = 0; i < count; i++) {
-      long step = ((lastTime - times[i]) << 1 | removals[i]) << Chunk.WIDTH_BITS;
+      long step = ((lastTime - times[i]) << 1 | (details[i] & REMOVAL)) << Chunk.WIDTH_BITS;
       int width = Long.BYTES - Long.numberOfLeadingZeros(step | 1) / Byte.SIZE;
-      out.putLowBytes(step | width, width).putLong(ids[i]).putInt(authorsAndTags[i]);
+      out.putLowBytes(step | width, width).putLong(ids[i]);
+      out.putInt(authorNumbers[i] << RestaurantTag.BITS | tagOf(details[i]));
       lastTime = times[i];
     }
     for (int i = 0; i < authorCount; i++) {

@@ -1,5 +1,6 @@
 package feedshift.views.feeds;
 
+import static feedshift.views.feeds.PackedChunk.TAG_BYTES;
 import static feedshift.views.feeds.PackedChunk.GROUP;
 
 import feedshift.core.feed.RestaurantTag;
@@ -13,23 +14,40 @@ import feedshift.views.bits.IdCode;
 /** Writes {@link PackedChunk}s, from drafts or from plain chunks. */
 final class ChunkPacker implements Packing.ValuePacker {
   /** A shorter chunk would not save what a packed one takes to describe itself. */
-  static final int FEWEST_ENTRIES = 5;
+  private static final int FEWEST_ENTRIES = 5;
+
+  static final int FEWEST_LEAN_ENTRIES = 3;
 
   /** An id, an author, and the widest step with the other fields and a list's width. */
   private static final int MOST_ENTRY_BYTES = 3 * Long.BYTES;
 
-  private final long[] fields = new long[GROUP];
+  private final boolean isLean;
+  private final long[] fields = new long[Chunk.MOST_LEAN_ENTRIES];
   private final BitWriter bits = new BitWriter();
   private final IdCode ids = new IdCode();
-  private final byte[] tags = new byte[PackedChunk.TAG_BYTES * Chunk.MOST_ENTRIES + 1];
+  private final byte[] tags = new byte[TAG_BYTES * Chunk.MOST_ENTRIES + 1];
   private final Chunk plain = new Chunk();
   private final ChunkDraft entries = new ChunkDraft();
   private final ByteWriter packed = new ByteWriter();
 
+  ChunkPacker(Packing.Level level) {
+    isLean = level == Packing.Level.LEAN;
+  }
+
+  boolean isLean() {
+    return isLean;
+  }
+
+  boolean isWorthPacking(int entries) {
+    return entries >= (isLean ? FEWEST_LEAN_ENTRIES : FEWEST_ENTRIES);
+  }
+
   @Override
   public void pack(ByteReader cell) {
-    if (Chunk.count(cell) < FEWEST_ENTRIES
-        || PackedChunk.isPacked(Bytes.getLong(cell.array(), cell.position()))) {
+    if (!isWorthPacking(Chunk.count(cell))
+        || (isLean
+            ? PackedChunk.isLean(cell)
+            : PackedChunk.isPacked(Bytes.getLong(cell.array(), cell.position())))) {
       return;
     }
     entries.clear();
@@ -42,31 +60,45 @@ final class ChunkPacker implements Packing.ValuePacker {
 
   void write(ChunkDraft chunk, ByteWriter out) {
     int count = chunk.count;
+    int[] details = chunk.details;
     int differing = 0;
-    int removalWidth = 0;
     for (int i = 0; i < count; i++) {
-      Bytes.setInt(tags, PackedChunk.TAG_BYTES * i, chunk.authorsAndTags[i]);
-      differing |= chunk.authorsAndTags[i] ^ chunk.authorsAndTags[0];
-      removalWidth |= chunk.removals[i];
+      differing |= details[i] ^ details[0];
     }
-    boolean hasOneTag = (differing & Chunk.TAG_MASK) == 0;
+    int removalWidth = (differing | details[0]) & ChunkDraft.REMOVAL;
+    boolean hasOneTag =
+        ChunkDraft.tagOf(differing) == 0
+            && !(isLean && ChunkDraft.tagOf(details[0]) == RestaurantTag.NONE);
     bits.start(2 * IdCode.MOST_HEAD_BYTES + count * MOST_ENTRY_BYTES);
+    if (isLean) {
+      bits.put(count, PackedChunk.LEAN_COUNT_BITS);
+    }
     bits.putFlag(hasOneTag).put(removalWidth, 1).put(chunk.authorCount, Byte.SIZE);
     bits.putList(chunk.authors, chunk.authorCount);
     ids.write(chunk.times, chunk.ids, count, bits);
-    int authorWidth = BitWriter.width(chunk.authorCount - 1);
-    long lastTime = chunk.times[0];
-    for (int first = 0; first < count; first += GROUP) {
-      int size = Math.min(GROUP, count - first);
-      for (int i = 0; i < size; i++) {
-        long step = lastTime - chunk.times[first + i];
-        int author = chunk.authorsAndTags[first + i] >>> RestaurantTag.BITS;
-        fields[i] = (step << authorWidth | author) << removalWidth | chunk.removals[first + i];
-        lastTime -= step;
-      }
-      bits.putList(fields, size);
+    setFields(chunk, BitWriter.width(chunk.authorCount - 1), removalWidth);
+    for (int first = 0, end = PackedChunk.firstGroup(isLean); first < count; end += GROUP) {
+      bits.putList(fields, first, Math.min(count, end));
+      first = end;
     }
-    bits.endIn(out.putLong(chunk.head()));
-    out.put(tags, 0, PackedChunk.TAG_BYTES * (hasOneTag ? 1 : count));
+    bits.endIn(out.putLong(chunk.head() | (isLean ? PackedChunk.LEAN : count)));
+    int tagCount = hasOneTag ? 1 : isLean ? 0 : count;
+    for (int i = 0; i < tagCount; i++) {
+      Bytes.setInt(tags, TAG_BYTES * i, ChunkDraft.tagOf(details[i]));
+    }
+    out.put(tags, 0, TAG_BYTES * tagCount);
+  }
+
+  private void setFields(ChunkDraft chunk, int authorWidth, int removalWidth) {
+    long[] times = chunk.times;
+    int[] numbers = chunk.authorNumbers;
+    int[] details = chunk.details;
+    long[] all = fields;
+    long last = times[0];
+    for (int i = 0, count = chunk.count; i < count; i++) {
+      long stepAndAuthor = (last - times[i]) << authorWidth | numbers[i];
+      all[i] = stepAndAuthor << removalWidth | (details[i] & ChunkDraft.REMOVAL);
+      last = times[i];
+    }
   }
 }

@@ -27,41 +27,51 @@ final class Deliveries implements AutoCloseable {
   }
 
   private static final int MARKER_CODE = 2;
+  private static final int READ_SLOTS = 24;
+  private static final int COUNT_BITS = 8;
+  private static final int MOST_COUNT = (1 << COUNT_BITS) - 1;
+  private static final int HEAD_SHIFT = COUNT_BITS + 1;
 
   private final StepPosts posts;
   private final Workspace space;
 
-  /** A row, and twice the slot of a head, plus 1 if it is among the posts for new followers. */
+  /**
+   * A row, and the slot of a head, over the number of its headers as far as that fits, over a 1 if
+   * it is among the posts for new followers.
+   */
   private final RecordSorter deliveries;
 
   /** A row, an author, and twice the boundary, plus 1 for a reset. */
   private final RecordSorter markers;
 
   private final Header header = new Header();
-  private final byte[] slots = new byte[16 * PostTable.SLOT_BYTES];
+  private final PostTable.Reader changes;
+  private final PostTable.Reader earlier;
 
   /** The next deliveries, whose posts have been touched. */
   private final long[] batch = new long[2 * Touches.BATCH];
 
-  private final long[] heads = new long[Touches.BATCH];
+  private final long[] lines = new long[Touches.BATCH * PostTable.MOST_TOUCHED_LINES];
   private int next;
   private int batched;
 
   Deliveries(StepPosts posts, Workspace space) {
     this.posts = posts;
     this.space = space;
+    changes = posts.changes().new Reader(READ_SLOTS);
+    earlier = posts.forNewFollowers().new Reader(READ_SLOTS);
     deliveries = new RecordSorter(2, 1, space.part(2));
     markers = new RecordSorter(3, 2, space.part(4));
   }
 
   /** Gives a row the changes of the author whose head is in the slot. */
-  void addChanges(long row, long slot) {
-    deliveries.add(row, slot << 1);
+  void addChanges(long row, long slot, long count) {
+    deliveries.add(row, slot << HEAD_SHIFT | Math.min(count, MOST_COUNT) << 1);
   }
 
   /** Gives a row the earlier posts of the author whose head is in the slot. */
-  void addEarlier(long row, long slot) {
-    deliveries.add(row, slot << 1 | 1);
+  void addEarlier(long row, long slot, long count) {
+    deliveries.add(row, slot << HEAD_SHIFT | Math.min(count, MOST_COUNT) << 1 | 1);
   }
 
   void addMarker(long row, long author, long boundary, boolean resets) {
@@ -107,10 +117,14 @@ final class Deliveries implements AutoCloseable {
     int count = 0;
     for (int at = 1; at < batched; at += 2) {
       if ((batch[at] & 1) == lowestBit) {
-        heads[count++] = batch[at] >>> 1;
+        count = PostTable.listLines(batch[at] >>> HEAD_SHIFT, headersOf(batch[at]), lines, count);
       }
     }
-    tableOf(lowestBit).touch(heads, count);
+    tableOf(lowestBit).touch(lines, count);
+  }
+
+  private static int headersOf(long delivery) {
+    return (int) delivery >>> 1 & MOST_COUNT;
   }
 
   private PostTable tableOf(long delivery) {
@@ -118,11 +132,12 @@ final class Deliveries implements AutoCloseable {
   }
 
   private void expand(long delivery, Limit limit, RowDraft draft) {
-    PostTable table = tableOf(delivery);
-    long head = delivery >>> 1;
+    boolean isEarlier = (delivery & 1) != 0;
+    PostTable.Reader table = isEarlier ? earlier : changes;
+    long head = delivery >>> HEAD_SHIFT;
+    table.expect(head, 1 + headersOf(delivery));
     long count = table.read(head, header).time;
     long author = header.id;
-    boolean isEarlier = (delivery & 1) != 0;
     boolean hasOlder =
         isEarlier
             && !posts.isFromStart()
@@ -130,7 +145,7 @@ final class Deliveries implements AutoCloseable {
     long most = limit.most(author, count, isEarlier, hasOlder);
     long boundary = count > most ? table.read(head + 1 + most, header).time : 0;
     long end = head + 1 + Math.min(count, most);
-    boundary = table.deliver(head + 1, end, author, boundary, slots, draft);
+    boundary = table.deliver(head + 1, end, author, boundary, draft);
     if (boundary > 0) {
       draft.mark(author, boundary, false);
     }

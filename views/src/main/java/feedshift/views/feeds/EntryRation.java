@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
  * on the data, so it measures that, and cuts the deliveries that are left by the room that is left.
  */
 final class EntryRation {
-  /** What an entry takes at the least. */
-  private static final int LEAST_ENTRY_BYTES = 14;
+  /** What a packed entry takes if its ids come from a counter. */
+  private static final int CHEAP_ENTRY_BYTES = 8;
 
   private static final int ENTRIES_PER_LOOK = 512;
 
@@ -51,10 +51,7 @@ final class EntryRation {
     long taken = storedBytes.getAsLong() - firstBytes;
     // The first few rows say little, so they count as if many cheap ones had come before.
     long assumed = Math.max(ENTRIES_PER_LOOK, (written + unwritten.costAt(most)) / 16);
-    double entryBytes =
-        Math.max(
-            LEAST_ENTRY_BYTES,
-            (double) (taken + LEAST_ENTRY_BYTES * assumed) / (written + assumed));
+    double entryBytes = (double) (taken + CHEAP_ENTRY_BYTES * assumed) / (written + assumed);
     long whole = unwritten.costAt(limits.mostPerAuthor());
     if (!isShort
         && whole > unwritten.costAt(1)

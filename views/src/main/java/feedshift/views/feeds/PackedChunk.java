@@ -1,5 +1,6 @@
 package feedshift.views.feeds;
 
+import feedshift.core.feed.RestaurantTag;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.views.bits.BitReader;
@@ -8,7 +9,7 @@ import feedshift.views.bits.IdCode;
 
 /**
  * Reads the entries of a chunk that {@link ChunkPacker} has written, one at a time, so a page pays
- * only for those that it shows. Its array must go on for eight bytes after it, as a block's does.
+ * only for those that it shows. A <em>lean</em> one may be longer, and has one tag at most. Its array must go on for eight bytes after it, as a block's does.
  * See docs/formats/packing.md.
  */
 final class PackedChunk {
@@ -16,6 +17,11 @@ final class PackedChunk {
 
   /** So many entries' steps share a width. Posts come in bursts, so a whole chunk's would not. */
   static final int GROUP = 16;
+
+  /** A lean chunk has this in the place of its number of entries. Other packed ones have more. */
+  static final int LEAN = 4;
+
+  static final int LEAN_COUNT_BITS = 9;
 
   private final BitReader bits = new BitReader();
   private final IdCode ids = new IdCode();
@@ -30,6 +36,12 @@ final class PackedChunk {
   private int removalWidth;
   private int tagAt;
   private int tagStride;
+
+  /** All ones in a chunk that has no tags, and else 0. */
+  private int noTag;
+
+  private int firstGroup;
+  private int nextGroup;
   private int leftInGroup;
   private int fieldWidth;
 
@@ -38,12 +50,27 @@ final class PackedChunk {
     return (head & 0xff00) == 0;
   }
 
-  void open(ByteReader cell, int count, long firstTime) {
-    this.count = count;
+  static boolean isLean(ByteReader cell) {
+    return cell.array()[cell.position()] == LEAN && cell.array()[cell.position() + 1] == 0;
+  }
+
+  static int leanCount(ByteReader cell) {
+    return Bytes.getInt(cell.array(), cell.position() + Long.BYTES) & ~(-1 << LEAN_COUNT_BITS);
+  }
+
+  /** Returns the number of its entries. */
+  int open(ByteReader cell, long firstTime) {
     this.firstTime = firstTime;
     bytes = cell.array();
-    tagStride = bits.wrap(bytes, cell.position() + Long.BYTES).getFlag() ? 0 : TAG_BYTES;
+    bits.wrap(bytes, cell.position() + Long.BYTES);
+    boolean isLean = isLean(cell);
+    count = isLean ? bits.getInt(LEAN_COUNT_BITS) : bytes[cell.position()] & 0xff;
+    boolean hasOneTag = bits.getFlag();
+    tagStride = hasOneTag || isLean ? 0 : TAG_BYTES;
     tagAt = cell.position() + cell.remaining() - TAG_BYTES - tagStride * (count - 1);
+    noTag = hasOneTag || !isLean ? 0 : RestaurantTag.NONE;
+    firstGroup = firstGroup(isLean);
+    nextGroup = firstGroup;
     removalWidth = bits.getInt(1);
     authors = bits.getInt(Byte.SIZE);
     authorWidth = BitWriter.width(authors - 1);
@@ -52,6 +79,12 @@ final class PackedChunk {
     ids.open(bits, count);
     fieldsPlace = bits.skip(0);
     leftInGroup = 0;
+    return count;
+  }
+
+  /** The first entry takes no step, so a lean chunk spares it the width of the others' steps. */
+  static int firstGroup(boolean isLean) {
+    return isLean ? 1 : GROUP;
   }
 
   /**
@@ -64,8 +97,8 @@ final class PackedChunk {
     }
     long[] times = keys.times;
     long place = fieldsPlace;
-    for (int first = 0; first < count; first += GROUP) {
-      int end = Math.min(count, first + GROUP);
+    for (int first = 0, end = 0; first < count; first = end) {
+      end = Math.min(count, first + (first == 0 ? firstGroup : GROUP));
       int width = (int) BitReader.get(bytes, place, BitWriter.WIDTH_BITS);
       BitReader.getAll(bytes, place + BitWriter.WIDTH_BITS, width, times, first, end);
       place += BitWriter.WIDTH_BITS + (long) width * (end - first);
@@ -89,7 +122,8 @@ final class PackedChunk {
   /** Moves the chunk, which has the time of the entry before, to its next entry. */
   void next(Chunk entry) {
     if (leftInGroup-- == 0) {
-      leftInGroup = GROUP - 1;
+      leftInGroup = nextGroup - 1;
+      nextGroup = GROUP;
       fieldWidth = bits.getInt(BitWriter.WIDTH_BITS);
     }
     long fields = bits.get(fieldWidth);
@@ -99,7 +133,7 @@ final class PackedChunk {
     entry.time -= step;
     entry.id = ids.next(bytes, -step);
     entry.author = BitReader.get(bytes, authorsPlace + author * authorIdWidth, authorIdWidth);
-    entry.tag = Bytes.getInt(bytes, tagAt) & Chunk.TAG_MASK;
+    entry.tag = (Bytes.getInt(bytes, tagAt) & Chunk.TAG_MASK) | noTag;
     tagAt += tagStride;
   }
 }

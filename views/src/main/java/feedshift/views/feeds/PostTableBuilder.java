@@ -1,5 +1,6 @@
 package feedshift.views.feeds;
 
+import feedshift.views.sort.RandomReads;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.RestaurantTag;
 import feedshift.runtime.ByteReader;
@@ -72,10 +73,11 @@ public final class PostTableBuilder implements AutoCloseable {
     sorter.close();
     double hiddenShare = (double) hiddenHeaders / Math.max(1, headers);
     if (file == null || file.blocks() == 0) {
+      MemorySegment slots = MemorySegment.ofArray(table.array()).asSlice(0, table.size());
       return new PostTable(
-          MemorySegment.ofArray(table.array()).asSlice(0, table.size()), null, hiddenShare);
+          new RandomReads(slots).copyWith(space.scratch(), pacer), null, hiddenShare);
     }
-    PostTable mapped = new PostTable(file.map(), file, hiddenShare);
+    PostTable mapped = new PostTable(new RandomReads(file.map()).copyWith(space.scratch(), pacer), file, hiddenShare);
     file = null;
     return mapped;
   }

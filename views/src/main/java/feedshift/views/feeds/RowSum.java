@@ -1,5 +1,6 @@
 package feedshift.views.feeds;
 
+import feedshift.runtime.ByteReader;
 import feedshift.engine.Table;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public final class RowSum {
 
   private boolean isStarted;
   private long replaced;
+  private long bytesOpened;
 
   public RowSum() {
     this(() -> {});
@@ -46,6 +48,7 @@ public final class RowSum {
     markers.clear();
     open = 0;
     replaced = 0;
+    bytesOpened = 0;
     isStarted = false;
     if (parts.length < runs.size()) {
       parts = Arrays.copyOf(parts, runs.size());
@@ -76,6 +79,17 @@ public final class RowSum {
     return replaced;
   }
 
+  /** What the row's chunks take, as far as it has come. */
+  public long bytesOpened() {
+    return bytesOpened;
+  }
+
+  private Chunk openChunk(Part part) {
+    ByteReader cell = part.cells.value();
+    bytesOpened += cell.remaining();
+    return part.chunk.open(cell);
+  }
+
   /** The entry that {@link #next} moved to. */
   public Chunk entry() {
     return current;
@@ -91,7 +105,7 @@ public final class RowSum {
         out.add(last.chunk);
         out.addRest(last.chunk);
         while (last.cells.next()) {
-          out.addRest(last.chunk.open(last.cells.value()));
+          out.addRest(openChunk(last));
         }
       }
     }
@@ -102,7 +116,7 @@ public final class RowSum {
     if (!isStarted) {
       isStarted = true;
       for (int i = open - 1; i >= 0; i--) {
-        parts[i].chunk.open(parts[i].cells.value());
+        openChunk(parts[i]);
         advance(i);
       }
     }
@@ -167,7 +181,7 @@ public final class RowSum {
         replaced += markers.refersTo(chunk.author, chunk.time) ? 1 : 0;
         onVoidEntry.run();
       } else if (part.cells.next()) {
-        chunk.open(part.cells.value());
+        openChunk(part);
       } else {
         parts[index] = parts[--open];
         parts[open] = part;

@@ -55,6 +55,10 @@ public final class Scratch {
     return file;
   }
 
+  @Nullable CacheLoans loans() {
+    return loans;
+  }
+
   public long freeBytes() {
     return folder.freeBytes();
   }

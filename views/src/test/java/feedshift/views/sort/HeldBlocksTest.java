@@ -1,5 +1,6 @@
 package feedshift.views.sort;
 
+import java.lang.foreign.MemorySegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -151,5 +152,29 @@ class HeldBlocksTest {
     assertThat(node.store.isCached()).isTrue();
     assertThatThrownBy(() -> node.check(node.reader(0, 200), 0, 200))
         .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Property(tries = 20)
+  void aCopyForRandomReadsGivesWayToTheCacheAtAnyTime(@ForAll long seed) {
+    Node node = new Node(seed);
+    byte[] original = new byte[CACHE_BYTES / 2];
+    node.random.nextBytes(original);
+    int[] stepsToRecall = {node.random.nextInt(8)};
+    Pacer filling = () -> node.fillCache(stepsToRecall[0]-- == 0 ? 7000 : 0);
+    CacheLoans loans = CacheLoans.of(node.host);
+    try (RandomReads reads =
+        new RandomReads(MemorySegment.ofArray(original)).copyWith(loans, filling)) {
+      byte[] read = new byte[original.length];
+      reads.read(0, read, read.length);
+      assertThat(Arrays.equals(read, original)).isTrue();
+      assertThat(reads.unchecked().isNative()).isEqualTo(stepsToRecall[0] >= 0);
+
+      node.fillCache(7000);
+
+      assertThat(reads.unchecked().isNative()).isFalse();
+      Arrays.fill(read, (byte) 0);
+      reads.read(0, read, read.length);
+      assertThat(Arrays.equals(read, original)).isTrue();
+    }
   }
 }

@@ -10,8 +10,11 @@ public interface CellSink {
     return Packing.Level.NONE;
   }
 
-  /** It prefers shorter values than this as they are. */
-  default int leastPackedBytes() {
-    return 0;
+  /**
+   * Whether it rewrites rows in a fixed amount of memory as they grow. Their short values then stay
+   * plain, which is quicker, and no small change may make a packed one several times as long.
+   */
+  default boolean rewritesInPlace() {
+    return false;
   }
 }

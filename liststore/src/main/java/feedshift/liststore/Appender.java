@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Appender {
   /** New cells join a row's newest link while that is no longer than this. */
-  static final int SHORT_LINK_BYTES = 256;
+  private static final int SHORT_LINK_BYTES = 256;
 
   /** Otherwise links are joined until the next is this many times as long as their sum. */
   private static final int GROWTH = 3;

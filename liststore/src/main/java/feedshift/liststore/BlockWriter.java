@@ -64,10 +64,9 @@ final class BlockWriter implements CellSink, WithheldEntries.Counter {
     return blocks.packing.get();
   }
 
-  /** A short link stays plain, so that a new entry can be put before it without decoding it. */
   @Override
-  public int leastPackedBytes() {
-    return Appender.SHORT_LINK_BYTES;
+  public boolean rewritesInPlace() {
+    return true;
   }
 
   @Override

@@ -75,7 +75,12 @@ public final class BitWriter {
 
   /** The same for a range of an array. */
   public BitWriter putList(long[] values, int from, int to) {
-    long all = 0;
+    return putList(values, from, to, 0);
+  }
+
+  /** The same in a width that would hold one further number too. */
+  BitWriter putList(long[] values, int from, int to, long further) {
+    long all = further;
     for (int i = from; i < to; i++) {
       all |= values[i];
     }

@@ -34,6 +34,11 @@ public final class IdCode {
     out.putList(isGuessed ? differences : ids, count);
   }
 
+  /** Writes ids so that they take as much whatever their values. */
+  public static void writeWhole(long[] ids, int count, BitWriter out) {
+    out.putFlag(false).putList(ids, 0, count, Long.MAX_VALUE);
+  }
+
   /** Sets the slope and the differences. False if any of those is wider than the limit. */
   private boolean fits(long[] times, long[] ids, int count, int mostWidth) {
     if (differences.length < count) {

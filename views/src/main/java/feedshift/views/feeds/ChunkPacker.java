@@ -54,11 +54,12 @@ final class ChunkPacker implements Packing.ValuePacker {
     for (plain.open(cell); plain.next(); ) {
       entries.add(plain.time, plain.id, plain.author, plain.tag, plain.isRemoval);
     }
-    write(entries, packed.clear());
+    write(entries, /* keepsIdsWhole= */ false, packed.clear());
     cell.wrap(packed.array(), 0, packed.size());
   }
 
-  void write(ChunkDraft chunk, ByteWriter out) {
+  /** One odd id widens all the others of its chunk, unless they are kept whole from the start. */
+  void write(ChunkDraft chunk, boolean keepsIdsWhole, ByteWriter out) {
     int count = chunk.count;
     int[] details = chunk.details;
     int differing = 0;
@@ -75,7 +76,11 @@ final class ChunkPacker implements Packing.ValuePacker {
     }
     bits.putFlag(hasOneTag).put(removalWidth, 1).put(chunk.authorCount, Byte.SIZE);
     bits.putList(chunk.authors, chunk.authorCount);
-    ids.write(chunk.times, chunk.ids, count, bits);
+    if (keepsIdsWhole) {
+      IdCode.writeWhole(chunk.ids, count, bits);
+    } else {
+      ids.write(chunk.times, chunk.ids, count, bits);
+    }
     setFields(chunk, BitWriter.width(chunk.authorCount - 1), removalWidth);
     for (int first = 0, end = PackedChunk.firstGroup(isLean); first < count; end += GROUP) {
       bits.putList(fields, first, Math.min(count, end));

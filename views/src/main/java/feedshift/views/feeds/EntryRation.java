@@ -7,11 +7,8 @@ import java.util.function.LongSupplier;
  * on the data, so it measures that, and cuts the deliveries that are left by the room that is left.
  */
 final class EntryRation {
-  /** What an entry with a random id takes at the least. */
-  private static final int CHEAP_ENTRY_BYTES = 11;
-
-  /** Entries with other ids may pack much better, and cheap ones then take this part of the mean. */
-  private static final double CHEAP_PART = 0.75;
+  /** What an entry takes at the least, which is its id. */
+  private static final int LEAST_ENTRY_BYTES = 8;
 
   private static final int ENTRIES_PER_LOOK = 512;
 
@@ -54,8 +51,10 @@ final class EntryRation {
     long taken = storedBytes.getAsLong() - firstBytes;
     // The first few rows say little, so they count as if many cheap ones had come before.
     long assumed = Math.max(ENTRIES_PER_LOOK, (written + unwritten.costAt(most)) / 16);
-    double cheap = Math.clamp(CHEAP_PART * taken / Math.max(1, written), 1, CHEAP_ENTRY_BYTES);
-    double entryBytes = (taken + cheap * assumed) / (written + assumed);
+    double entryBytes =
+        Math.max(
+            LEAST_ENTRY_BYTES,
+            (double) (taken + LEAST_ENTRY_BYTES * assumed) / (written + assumed));
     long whole = unwritten.costAt(limits.mostPerAuthor());
     if (!isShort
         && whole > unwritten.costAt(1)

@@ -69,8 +69,8 @@ public final class CacheLoans {
   /**
    * At least so many bytes, or null if the cache has no room for them.
    *
-   * @param onRecall closes or empties the loan, unless that has happened. It runs on a thread that fills the
-   *     cache, and may write to a disk
+   * @param onRecall closes or empties the loan, unless that has happened. It runs on a thread that
+   *     fills the cache, and may write to a disk
    */
   public @Nullable Loan borrow(long leastBytes, Consumer<Loan> onRecall) {
     long usual = Math.min(MOST_USUAL_BYTES, host.cacheBytes() / LEAST_LOANS_IN_CACHE);

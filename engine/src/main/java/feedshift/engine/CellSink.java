@@ -5,7 +5,10 @@ package feedshift.engine;
 public interface CellSink {
   void add(long row, long column, byte[] value, int offset, int length);
 
-  /** How far it wants values with a {@link Packing.OfValues} packed. A file packs what a writer has not. */
+  /**
+   * How far it wants values with a {@link Packing.OfValues} packed. A file packs what a writer has
+   * not.
+   */
   default Packing.Level packingOfValues() {
     return Packing.Level.NONE;
   }

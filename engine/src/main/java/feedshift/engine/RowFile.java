@@ -20,7 +20,9 @@ final class RowFile {
    * @param dictionaries has null for a table whose blocks are not packed
    */
   record Contents(
-      Packing.Level level, @Nullable Directory[] directories, @Nullable ByteReader[] dictionaries) {}
+      Packing.Level level,
+      @Nullable Directory[] directories,
+      @Nullable ByteReader[] dictionaries) {}
 
   /** Copies some of a file's bytes. */
   @FunctionalInterface

@@ -1,10 +1,10 @@
 package feedshift.core.sizing;
 
-import java.util.Objects;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** Which gateways can have a hot set, and how large it can be. */
 public final class HotSetLimits {

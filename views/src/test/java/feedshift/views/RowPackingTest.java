@@ -1,9 +1,5 @@
 package feedshift.views;
 
-import feedshift.views.digest.Sums;
-import feedshift.core.feed.RestaurantTag;
-import java.util.function.Predicate;
-import feedshift.engine.Packing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +9,9 @@ import feedshift.core.event.EventType;
 import feedshift.core.event.FollowState;
 import feedshift.core.event.PostState;
 import feedshift.core.feed.FeedKey;
+import feedshift.core.feed.RestaurantTag;
 import feedshift.engine.CellSink;
+import feedshift.engine.Packing;
 import feedshift.engine.RowFileCells;
 import feedshift.engine.RowStore;
 import feedshift.engine.RunBuilder;
@@ -28,6 +26,7 @@ import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
 import feedshift.views.digest.Digest;
 import feedshift.views.digest.ScanMeter;
+import feedshift.views.digest.Sums;
 import feedshift.views.feeds.Chunk;
 import feedshift.views.feeds.FeedTables;
 import feedshift.views.feeds.Markers;
@@ -50,6 +49,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import net.jqwik.api.Example;
@@ -86,7 +86,11 @@ class RowPackingTest {
             damage -> {
               throw damage;
             });
-    return RowStore.open(world.host(0), world.disk(0), Tables.all(), options.withPacking(() -> packs ? level : Packing.Level.NONE));
+    return RowStore.open(
+        world.host(0),
+        world.disk(0),
+        Tables.all(),
+        options.withPacking(() -> packs ? level : Packing.Level.NONE));
   }
 
   private void startAnew(long seed) {
@@ -256,7 +260,10 @@ class RowPackingTest {
       }
     }
     Predicate<Entry> isNew = entry -> entry.row % 2 == 0 && entry.key.author() == 0;
-    append(FeedTables.HOME, false, out -> write(entries.stream().filter(isNew.negate()).toList(), out));
+    append(
+        FeedTables.HOME,
+        false,
+        out -> write(entries.stream().filter(isNew.negate()).toList(), out));
     append(FeedTables.HOME, false, out -> write(entries.stream().filter(isNew).toList(), out));
     assertThat(storedEntries()).isEqualTo(entries);
     long bytesWithTags = store.bytes();
@@ -267,10 +274,7 @@ class RowPackingTest {
     restart();
 
     assertThat(storedEntries())
-        .isEqualTo(
-            entries.stream()
-                .map(it -> it.row == 0 ? it : it.untagged())
-                .toList());
+        .isEqualTo(entries.stream().map(it -> it.row == 0 ? it : it.untagged()).toList());
     assertThat(bytesWithTags - store.bytes()).isGreaterThan(3 * 19 * 199);
     assertThat(digest()).isEqualTo(digestWithTags);
   }
@@ -517,8 +521,7 @@ class RowPackingTest {
 
   private void openStored(String name) throws IOException {
     store.close();
-    try (InputStream in =
-            new GZIPInputStream(getClass().getResourceAsStream(name));
+    try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream(name));
         DiskFile file = world.disk(0).open(SavedFiles.nameOf(0))) {
       byte[] content = in.readAllBytes();
       file.write(0, content, 0, content.length);

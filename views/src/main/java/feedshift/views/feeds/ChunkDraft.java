@@ -64,7 +64,10 @@ final class ChunkDraft {
     }
   }
 
-  /** Lists an author who is new. Two authors with one slot may each be listed more than once, which only costs a few bytes. */
+  /**
+   * Lists an author who is new. Two authors with one slot may each be listed more than once, which
+   * only costs a few bytes.
+   */
   int numberOf(long author) {
     int slot = (int) ((author * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - SLOT_BITS));
     int number = slots[slot] & 0xff;
@@ -87,7 +90,12 @@ final class ChunkDraft {
     writer.run();
     clear();
     for (int i = first; i < all; i++) {
-      add(times[i], ids[i], listed[authorNumbers[i]], tagOf(details[i]), (details[i] & REMOVAL) != 0);
+      add(
+          times[i],
+          ids[i],
+          listed[authorNumbers[i]],
+          tagOf(details[i]),
+          (details[i] & REMOVAL) != 0);
     }
   }
 

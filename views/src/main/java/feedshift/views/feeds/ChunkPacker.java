@@ -1,7 +1,7 @@
 package feedshift.views.feeds;
 
-import static feedshift.views.feeds.PackedChunk.TAG_BYTES;
 import static feedshift.views.feeds.PackedChunk.GROUP;
+import static feedshift.views.feeds.PackedChunk.TAG_BYTES;
 
 import feedshift.core.feed.RestaurantTag;
 import feedshift.engine.Packing;

@@ -9,8 +9,8 @@ import feedshift.views.bits.IdCode;
 
 /**
  * Reads the entries of a chunk that {@link ChunkPacker} has written, one at a time, so a page pays
- * only for those that it shows. A <em>lean</em> one may be longer, and has one tag at most. Its array must go on for eight bytes after it, as a block's does.
- * See docs/formats/packing.md.
+ * only for those that it shows. A <em>lean</em> one may be longer, and has one tag at most. Its
+ * array must go on for eight bytes after it, as a block's does. See docs/formats/packing.md.
  */
 final class PackedChunk {
   static final int TAG_BYTES = 3;

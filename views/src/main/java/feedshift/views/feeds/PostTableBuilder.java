@@ -1,12 +1,12 @@
 package feedshift.views.feeds;
 
-import feedshift.views.sort.RandomReads;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.RestaurantTag;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Pacer;
 import feedshift.views.changes.Header;
+import feedshift.views.sort.RandomReads;
 import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.ScratchFile;
@@ -77,7 +77,9 @@ public final class PostTableBuilder implements AutoCloseable {
       return new PostTable(
           new RandomReads(slots).copyWith(space.scratch(), pacer), null, hiddenShare);
     }
-    PostTable mapped = new PostTable(new RandomReads(file.map()).copyWith(space.scratch(), pacer), file, hiddenShare);
+    PostTable mapped =
+        new PostTable(
+            new RandomReads(file.map()).copyWith(space.scratch(), pacer), file, hiddenShare);
     file = null;
     return mapped;
   }

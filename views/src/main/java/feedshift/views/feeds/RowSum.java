@@ -1,7 +1,7 @@
 package feedshift.views.feeds;
 
-import feedshift.runtime.ByteReader;
 import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 import java.util.List;

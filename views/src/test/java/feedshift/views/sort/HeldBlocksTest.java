@@ -1,6 +1,5 @@
 package feedshift.views.sort;
 
-import java.lang.foreign.MemorySegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import feedshift.runtime.Pacer;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;

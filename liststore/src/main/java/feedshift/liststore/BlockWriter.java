@@ -1,7 +1,7 @@
 package feedshift.liststore;
 
-import feedshift.engine.Packing;
 import feedshift.engine.CellSink;
+import feedshift.engine.Packing;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.feeds.WithheldEntries;

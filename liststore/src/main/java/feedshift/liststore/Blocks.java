@@ -1,9 +1,9 @@
 package feedshift.liststore;
 
 import feedshift.engine.Packing;
-import java.util.function.Supplier;
 import feedshift.engine.Table;
 import java.lang.invoke.VarHandle;
+import java.util.function.Supplier;
 
 /**
  * One shard's blocks: their layout, and their life from being taken to being freed.

@@ -260,7 +260,10 @@ final class ItemTable {
     long at = position % ringBytes;
     int size = sizeAt(at);
     long slot = slotOfRecord(at);
-    if (slot >= 0 && keepsNewer && (rank(at) > droppedRank || isSpared(at)) && freeBytes() >= size) {
+    if (slot >= 0
+        && keepsNewer
+        && (rank(at) > droppedRank || isSpared(at))
+        && freeBytes() >= size) {
       long to = append(size);
       MemorySegment.copy(ring, at, ring, to, size);
       index.set(slot, index.entry(slot), to);
@@ -298,7 +301,8 @@ final class ItemTable {
       }
     }
     sparesRestaurants = restaurants * SPARED_RESTAURANT_PARTS <= sample.length;
-    long[] ranks = Arrays.stream(sample).filter(at -> !isSpared(at)).map(this::rank).sorted().toArray();
+    long[] ranks =
+        Arrays.stream(sample).filter(at -> !isSpared(at)).map(this::rank).sorted().toArray();
     droppedRank = ranks.length == 0 ? 0 : ranks[ranks.length / DROPPED_PARTS];
   }
 

@@ -1,6 +1,5 @@
 package feedshift.store.copies;
 
-import feedshift.engine.Packing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.core.feed.FeedKind;
 import feedshift.core.sizing.ListBudget;
+import feedshift.engine.Packing;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
@@ -30,7 +30,10 @@ class ReadServiceTest {
   private final Host host = world.host(0);
   private final Loop loop = host.newLoop("store");
   private final Copies copies =
-      new Copies(loop, layout, () -> new ListStorage(host, new ListBudget(64 << 20), 1, () -> Packing.Level.WHOLE));
+      new Copies(
+          loop,
+          layout,
+          () -> new ListStorage(host, new ListBudget(64 << 20), 1, () -> Packing.Level.WHOLE));
   private final ReadService reads =
       new ReadService(new StoreNode(host, loop, layout, Role.LIST), copies);
 

@@ -1,6 +1,5 @@
 package feedshift.store.space;
 
-import feedshift.runtime.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.Cut;
@@ -8,6 +7,7 @@ import feedshift.core.sizing.ListBudget;
 import feedshift.engine.RunBuilder;
 import feedshift.liststore.ListStore;
 import feedshift.liststore.Pages;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
 import feedshift.store.copies.ShardReplica;

@@ -80,7 +80,10 @@ public final class RandomReads implements AutoCloseable {
   }
 
   /** Copies some of the bytes to the start of an array. */
-  @SuppressWarnings({"ReferenceEquality", "MemorySegmentReferenceEquality"}) // it asks whether the copy was recalled meanwhile
+  @SuppressWarnings({
+    "ReferenceEquality",
+    "MemorySegmentReferenceEquality"
+  }) // it asks whether the copy was recalled meanwhile
   public void read(long at, byte[] into, int length) {
     MemorySegment from;
     do {

@@ -60,14 +60,15 @@ final class Deduplicator {
     for (AppendKey key : request.keys()) {
       for (int end = i + key.events(); i < end; i++) {
         lookUpNext(in, mayBeStored.get(i), old);
-        outcomes[i] = (byte) judgeHome(request.isRestore(), visibleMirrored).ordinal();
+        long twinsFrom = request.hadOffsets().get(i) ? 0 : visibleMirrored;
+        outcomes[i] = (byte) judgeHome(request.isRestore(), twinsFrom).ordinal();
       }
       entry.endAppend(key.value());
     }
     return outcomes;
   }
 
-  private Outcome judgeHome(boolean isRestore, long visibleMirrored) {
+  private Outcome judgeHome(boolean isRestore, long twinsFrom) {
     if (!sightings.isKnown() || (isRestore && sightings.canBeRestored())) {
       add(LogEntry.FIRST, IdentityMatches.AT_HOME);
       return Outcome.SAVED;
@@ -80,7 +81,7 @@ final class Deduplicator {
     }
     // The link may break before the original can be shown, and this answer promises that it will
     // be.
-    if (sightings.mirroredOffset() >= visibleMirrored) {
+    if (sightings.mirroredOffset() >= twinsFrom) {
       add(sightings.mirroredOffset(), IdentityMatches.AT_HOME);
       metrics.twins.inc();
     }

@@ -6,6 +6,7 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Pacer;
 import feedshift.views.changes.Header;
+import feedshift.views.sort.RandomReads;
 import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.ScratchFile;
@@ -72,10 +73,13 @@ public final class PostTableBuilder implements AutoCloseable {
     sorter.close();
     double hiddenShare = (double) hiddenHeaders / Math.max(1, headers);
     if (file == null || file.blocks() == 0) {
+      MemorySegment slots = MemorySegment.ofArray(table.array()).asSlice(0, table.size());
       return new PostTable(
-          MemorySegment.ofArray(table.array()).asSlice(0, table.size()), null, hiddenShare);
+          new RandomReads(slots).copyWith(space.scratch(), pacer), null, hiddenShare);
     }
-    PostTable mapped = new PostTable(file.map(), file, hiddenShare);
+    PostTable mapped =
+        new PostTable(
+            new RandomReads(file.map()).copyWith(space.scratch(), pacer), file, hiddenShare);
     file = null;
     return mapped;
   }

@@ -1,7 +1,9 @@
 package feedshift.liststore;
 
+import feedshift.engine.Packing;
 import feedshift.engine.Table;
 import java.lang.invoke.VarHandle;
+import java.util.function.Supplier;
 
 /**
  * One shard's blocks: their layout, and their life from being taken to being freed.
@@ -52,13 +54,17 @@ final class Blocks {
   final Allocator allocator;
   final Retired retired;
 
+  /** How far long chunks of feeds are packed. */
+  final Supplier<Packing.Level> packing;
+
   /** Stands for the shard without keeping it on the heap. */
   final Object stamp = new Object();
 
   /** The most content of a short block, and that of every piece but a chain's last. */
   final int pieceBytes;
 
-  Blocks(Pages pages) {
+  Blocks(Pages pages, Supplier<Packing.Level> packing) {
+    this.packing = packing;
     this.pages = pages;
     allocator = new Allocator(pages);
     retired = new Retired(pages, allocator);

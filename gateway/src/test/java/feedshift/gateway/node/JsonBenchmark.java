@@ -86,7 +86,8 @@ final class JsonBenchmark {
                   row,
                   0,
                   Cut.first(LAYOUT),
-                  new Session(LAYOUT), true);
+                  new Session(LAYOUT),
+                  true);
           Values values = page.values();
           List.of(values.posts, values.users, values.restaurants)
               .forEach(column -> column.fill(all, counters));

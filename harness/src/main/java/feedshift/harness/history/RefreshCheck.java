@@ -1,12 +1,12 @@
 package feedshift.harness.history;
 
-import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -72,7 +72,8 @@ final class RefreshCheck {
     Exchange first = chain.first.exchange;
     // If a loss has voided the real first page, that was a later one, in either data center.
     boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
-    Predicate<Fate> mayBeBetween = fate ->
+    Predicate<Fate> mayBeBetween =
+        fate ->
             fate.firstOffered() <= refusal.end()
                 && (isFirstKnown
                         ? fate.visible(first.dc())
@@ -83,13 +84,12 @@ final class RefreshCheck {
   }
 
   /**
-   * A page knows that some post was hidden, but not which. So it asks for a reload if one of its own
-   * has gone for any reason. It cannot rule that out if its feed is too busy.
+   * A page knows that some post was hidden, but not which. So it asks for a reload if one of its
+   * own has gone for any reason. It cannot rule that out if its feed is too busy.
    */
   private boolean mayLackAnEntry(Chain chain, Predicate<Fate> mayBeBetween) {
     Read page = chain.origin;
     return chain.wasBusy
-        
         || ledger.postsBelow(Place.TOP).stream()
             .filter(post -> page.covers(post.event))
             .filter(post -> !needsFollow(page, post) || !follows(page, post).isEmpty())
@@ -100,7 +100,8 @@ final class RefreshCheck {
   /** The events that take a post out of every feed: its hides, deletes and rivals. */
   private Stream<Fate> endsOf(Fate post) {
     Identity identity = post.event.identity();
-    return Stream.of(ledger.takedowns(identity), ledger.deletes(identity), ledger.versions(identity))
+    return Stream.of(
+            ledger.takedowns(identity), ledger.deletes(identity), ledger.versions(identity))
         .flatMap(List::stream)
         .filter(other -> other != post && other.event.type() != Event.Type.UNHIDE);
   }

@@ -21,7 +21,6 @@ import static feedshift.harness.history.Promise.WHOLE_EXPORTS;
 import static feedshift.harness.history.Promise.WRITES_TAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Plants one violation at a time, and expects exactly its promise to be reported. */
@@ -571,17 +571,20 @@ class CheckerTest {
   @ValueSource(booleans = {false, true})
   void aReloadAfterAHideThatIsOrIsNotInTheFeed(boolean isInFeed) {
     Event old = new Event(1, 1, 900, Event.Type.CHECKIN, 8, 0, 0, "old", "");
- save(EAST, old);
- String top = beginChain(old);
- save(EAST, P, Q, OTHERS);
+    save(EAST, old);
+    String top = beginChain(old);
+    save(EAST, P, Q, OTHERS);
     String path = POSTS + "?viewer=1&limit=1&newer_than=" + top;
-    ObjectNode first = (ObjectNode) ModelCluster.read(POSTS, List.of(old, P, Q, OTHERS), "s").json();
- var newest = first.at("/entries/0");
- first.put("next", "c").putArray("entries").add(newest);
+    ObjectNode first =
+        (ObjectNode) ModelCluster.read(POSTS, List.of(old, P, Q, OTHERS), "s").json();
+    var newest = first.at("/entries/0");
+    first.put("next", "c").putArray("entries").add(newest);
     add(Call.get(EAST, path).inChain(new Call.Chain(0, 0, false)), reply(200, first.toString()));
     Event hidden = isInFeed ? Q : OTHERS;
     pass(4);
-    save(EAST, new Event(hidden.actor(), 4, 500, Event.Type.HIDE, hidden.actor(), hidden.id(), 0, "", ""));
+    save(
+        EAST,
+        new Event(hidden.actor(), 4, 500, Event.Type.HIDE, hidden.actor(), hidden.id(), 0, "", ""));
 
     add(Call.get(EAST, path + "&cursor=c").inChain(new Call.Chain(0, 0, false)), reply(410, "{}"));
 

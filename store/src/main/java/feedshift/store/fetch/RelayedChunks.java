@@ -3,6 +3,7 @@ package feedshift.store.fetch;
 import feedshift.core.api.DcState;
 import feedshift.core.api.LogApi.Changes;
 import feedshift.core.api.LogApi.ChangesQuery;
+import feedshift.core.api.LogApi.Place;
 import feedshift.core.api.StoreApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
@@ -47,7 +48,16 @@ final class RelayedChunks {
       int node, ChangesQuery query, long since, CompletableFuture<Changes> answer) {}
 
   /** What a node has last asked for, and when. */
-  private record Taker(int[] shards, long askedAt) {}
+  private static final class Taker {
+    final Map<Integer, Place> placeByPartition = new HashMap<>();
+    int[] shards = {};
+    long askedAt;
+
+    boolean mayStillAskFor(ChangesQuery query) {
+      Place place = placeByPartition.get(query.partition());
+      return place == null || query.from().holds(place);
+    }
+  }
 
   private static final class Chunk {
     final BitSet takersLeft = new BitSet();
@@ -106,9 +116,10 @@ final class RelayedChunks {
     newSpill = () -> new SpilledParts(loop, scratch, threads, CacheBudget.relay(host) / 2);
   }
 
-  /** Whether another node has lately asked for a chunk. */
-  boolean hasTakers() {
-    return takers.keySet().stream().anyMatch(node -> node != host.node());
+  /** Whether another node replays, and has not been seen past this chunk. */
+  boolean hasTakersFor(ChangesQuery query) {
+    return takers.entrySet().stream()
+        .anyMatch(taker -> taker.getKey() != host.node() && taker.getValue().mayStillAskFor(query));
   }
 
   /** Asks this node as the others do, for its own replay. */
@@ -136,7 +147,10 @@ final class RelayedChunks {
       return;
     }
     noteUse();
-    takers.put(request.node(), new Taker(query.shards(), usedAt));
+    Taker taker = takers.computeIfAbsent(request.node(), _ -> new Taker());
+    taker.shards = query.shards();
+    taker.askedAt = usedAt;
+    taker.placeByPartition.put(query.partition(), query.from());
     ChunkStart start = ChunkStart.of(query);
     Chunk chunk = chunks.get(start);
     if (chunk != null && chunk.changes != null) {
@@ -243,7 +257,7 @@ final class RelayedChunks {
               && now - request.since() > PATIENCE.toNanos()
               && refuse(request, Refused.Reason.OVERLOADED, "the relay waits for the log"));
     }
-    takers.values().removeIf(taker -> now - taker.askedAt() > KEPT_IDLE_NANOS);
+    takers.values().removeIf(taker -> now - taker.askedAt > KEPT_IDLE_NANOS);
     if (isInUse && now - usedAt > KEPT_IDLE_NANOS) {
       isInUse = false;
       trimTo(0);
@@ -273,7 +287,7 @@ final class RelayedChunks {
     Taker taker = takers.get(node);
     if (taker != null && newSpill != null) {
       spilled = spilled == null ? newSpill.get() : spilled;
-      spilled.put(start, node, taker.shards(), partFor(taker.shards(), whole));
+      spilled.put(start, node, taker.shards, partFor(taker.shards, whole));
     }
   }
 }

@@ -222,6 +222,16 @@ class RelaysTest {
   }
 
   @Test
+  void aNodeThatBeginsLongAfterTheOthersFetchesLittleButItsOwnShards() {
+    replays[ODD].keepTime = Duration.ofMillis(10);
+    allButOdd().forEach(replay -> replay.start(CHUNKS));
+    world.runFor(Duration.ofSeconds(7));
+    replays[ODD].start(CHUNKS);
+    await(all());
+    assertSent(ONE_COPY + ONE_COPY * 4 / 10);
+  }
+
+  @Test
   void aFrozenNodeIsWaitedForOnce() {
     startAll();
     world.runFor(Duration.ofSeconds(2));

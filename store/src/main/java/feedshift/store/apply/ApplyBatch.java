@@ -206,6 +206,7 @@ public final class ApplyBatch {
    */
   void hurryOn(Executor threads) {
     urgentThreads = threads;
+    posts.sortOn(threads);
   }
 
   void start() {

@@ -108,6 +108,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [relays](relays.md) | relays keep in step, and a long replay has one circle |
 | [idle-move](idle-move.md) | a move runs on idle threads and a part of the cores, and spaces its transfers by a shared clock |
 | [pace](pace.md) | until 0.10.0: each node paced a move by its own processors. Until 0.8.0 it also went by its disk's and the requests' latency |
+| [power-cut](power-cut.md) | row copies that reads wait for catch up at full priority, and `deploy` leaves room for a lost zone |
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
 | [row-cache](row-cache.md) | until 0.2.0: whole segments were cached on the heap |

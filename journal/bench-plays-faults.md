@@ -33,3 +33,16 @@ This was one run at `small`, with all nodes and the generator on four cores of a
 | control's leader killed, which also led a partition | 1 write | 606 ms | 8.2 s |
 | the list node killed at 24% | 162 reads, in 8 s | 113 ms | 47 s |
 | the link cut for 10 s | 0 | 57 ms | 0.3 s |
+
+## A zone and a power cut
+
+Both are played on the row store, as their floors say. [The runs](power-cut.md#the-runs) have the figures.
+
+| question | options | chosen |
+| --- | --- | --- |
+| how a machine loses power | a kill, whose closed connections tell every peer at once; a stop, and a kill at the end | the latter, which is the harder case |
+| unsynced writes | a file system for each node, which needs root; keeping them | keeping them. The simulation drops them |
+| the page cache | `dd` for each file after the kill, which took 30 s on full cores; the node's own eviction just before the cut | the latter |
+| how the nodes start | `local start`; `feedshift node` | the latter, so that the launcher's time counts |
+| how bench learns of someone else's outage | from a file, as for a cut link; from its own failed reads | the latter. A run on separate machines had counted 193 late probes as wrong. Only two seconds with no served read count, and an answer without `Feedshift-Behind` is never excused |
+| when a call counts as failed | when it was sent; when it failed | when it was sent. A read that went to a silent gateway in the first second times out ten seconds later |

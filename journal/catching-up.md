@@ -37,6 +37,8 @@ A store that applies under about 1.2M events a second, four times the usual load
 
 ## After a restart
 
+Since 0.12.0 this replay [is hurried](power-cut.md) while reads wait for it.
+
 Each copy is saved at its own time, so a restarted row node replayed 16 ranges in turn, for two minutes at full scale.
 Now the hindmost copy goes as far as the next, and they go on as one. In `AdvancerTest`, eight copies read 4,000 events
 where they had read 29,200.

@@ -129,6 +129,7 @@ Scripts: `faults/importing`.
 
 ## Links between nodes and data centers
 
+- [A write took its detour through a dead gateway](write-detours-through-a-dead-gateway.md)
 Scripts: `faults/links`.
 
 - [A lagging replica's answer hid that the sides were parted](lagging-replica-hides-a-partition.md)

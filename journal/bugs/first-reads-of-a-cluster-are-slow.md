@@ -98,3 +98,10 @@ No thread stands out. The client takes a fifth of the time, the log and control 
 In that run the longest stop of a process was 81 ms, which rules out collections.
 
 Nothing was changed. More rehearsal could save only the compilers' tenth, and a lower default rate would only make the test easier. It needs cheaper cuts, or fewer processes on a small machine.
+
+## Where the time goes in 0.12.0
+
+One run with seed 930107151, on four cores of an overloaded machine, had 25 reads of up to 1.4 s. The cores were full for the first 8 s. The log and control nodes took 37% of them, the client 29%, the gateways 17% and the stores 15%.
+
+**With no traffic at all, the nodes took 1.5 of the four cores.** In the simulation, an idle cluster of 24 nodes makes 1,900 calls a second. They are of nineteen kinds, and the largest is a fifth, so no single saving would do.
+The client sent only about 200 of its 300 calls a second, so a cheaper client would first of all send more. Nothing was changed.

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** What the random comments leave out: sizes, short texts, old identities and the upgrade. */
+/** What the random comments leave out: sizes, short texts and the upgrade. */
 class CommentScenariosTest {
   private static final String POST = OF_AUTHOR + "/posts/1";
   private static final String AS_READER = "viewer=" + READER;

@@ -15,6 +15,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.function.LongFunction;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Outcome;
 import feedshift.core.api.LogApi.Place;
@@ -134,6 +135,15 @@ class OldIdentitiesTest {
     assertEquals(SAVED, outcome(EAST, further));
     assertEquals(DUPLICATE, outcome(EAST, further));
     assertEquals(DUPLICATE, outcome(EAST, sent.get(3)));
+  }
+
+  @Test
+  void anOldCommentIsStillKnownByItsIdentity() {
+    LongFunction<Event> commentAt = time -> new Event(1000, 1, time, EventType.COMMENT, 5, 1, 0, new byte[] {'a'}, null);
+    assertEquals(SAVED, outcome(EAST, commentAt.apply(START)));
+    send(EAST, 4000);
+    assertEquals(DUPLICATE, outcome(EAST, commentAt.apply(START)));
+    assertEquals(CONFLICT, outcome(EAST, commentAt.apply(START + 9999)));
   }
 
   @Test

@@ -15,7 +15,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.function.LongFunction;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Outcome;
 import feedshift.core.api.LogApi.Place;
@@ -34,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -139,7 +139,8 @@ class OldIdentitiesTest {
 
   @Test
   void anOldCommentIsStillKnownByItsIdentity() {
-    LongFunction<Event> commentAt = time -> new Event(1000, 1, time, EventType.COMMENT, 5, 1, 0, new byte[] {'a'}, null);
+    LongFunction<Event> commentAt =
+        time -> new Event(1000, 1, time, EventType.COMMENT, 5, 1, 0, new byte[] {'a'}, null);
     assertEquals(SAVED, outcome(EAST, commentAt.apply(START)));
     send(EAST, 4000);
     assertEquals(DUPLICATE, outcome(EAST, commentAt.apply(START)));

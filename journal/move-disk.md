@@ -1,6 +1,6 @@
 # A move's disk and page cache
 
-Current, but for two things since 0.11.0: [sorted runs stay in memory](scratch-in-the-cache.md) where they can, and [packing](row-bytes.md) makes a row copy 0.73 of its list copy. The estimate takes 0.78, which is a feed shard's ratio with random ids, and so overrates most apps' copies.
+Current, but for two things since 0.11.0: [sorted runs stay in memory](scratch-in-the-cache.md) where they can, and [packing](row-bytes.md) makes a row copy 0.73 of its list copy. The estimate takes 0.8, which is a feed shard's ratio with random ids, and so overrates most apps' copies.
 
 ## The problem
 

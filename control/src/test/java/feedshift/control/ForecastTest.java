@@ -47,7 +47,7 @@ class ForecastTest {
     assertThat(all.peaks())
         .filteredOn(peak -> ROW_NODES.contains(peak.node()))
         .hasSize(3)
-        .allMatch(peak -> peak.peakBytes() >> 20 == 3735);
+        .allMatch(peak -> peak.peakBytes() >> 20 == 3829);
   }
 
   @Test

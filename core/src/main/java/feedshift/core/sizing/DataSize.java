@@ -7,7 +7,14 @@ public record DataSize(double feeds, double content) {
   /**
    * The list store's live GiB for two billion feed entries, as {@code bench node} measures them.
    */
-  public static final DataSize FULL_SCALE = new DataSize(54.1, 15.8);
+  public static final DataSize FULL_SCALE = new DataSize(47.2, 15.8);
+
+  /** The same where feeds keep their restaurants' tags, since the gateways have no hot sets. */
+  public static final DataSize FULL_SCALE_WITH_TAGS = new DataSize(53.1, 15.8);
+
+  public static DataSize fullScale(boolean hasHotSets) {
+    return hasHotSets ? FULL_SCALE : FULL_SCALE_WITH_TAGS;
+  }
 
   /** Divides a total as the benchmark's data is divided. */
   public static DataSize usual(double total) {

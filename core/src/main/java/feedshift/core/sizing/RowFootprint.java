@@ -8,7 +8,7 @@ public final class RowFootprint {
    * For feeds with random ids, which pack worst, since a node may hold nothing else. See
    * journal/row-bytes.md.
    */
-  private static final double COPY_PER_LIST_BYTE = 0.78;
+  private static final double COPY_PER_LIST_BYTE = 0.8;
 
   /** Sorts free their scratch space as they are read, so little of it lies beside the copies. */
   private static final double BUILD_OVER_COPY = 1.15;

@@ -96,6 +96,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [post-directory](post-directory.md) | until 0.2.0: a feed entry was four bytes, which indexed a directory on every store node |
 | [list-store](list-store.md) | chains of unchanging blocks, with no folding |
 | [row-bytes](row-bytes.md) | row files pack feeds, follows and posts, and what keeps a copy above 40 GB |
+| [feeds-without-tags](feeds-without-tags.md) | lean chunks in both stores, and a cheaper build of feeds |
 | [scratch-in-the-cache](scratch-in-the-cache.md) | a build's sorted runs borrow the memory of the cache, which is empty until the build ends |
 | [move-disk](move-disk.md) | direct I/O, scratch that is freed as it is read, and a measured peak |
 | [list-budget](list-budget.md) | one pool of pages outside the heap, and refusal by live bytes |
@@ -155,6 +156,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [compiler-stalls](compiler-stalls.md) | escape analysis is off on store nodes |
 | [spare-list-copies](spare-list-copies.md) | list nodes keep copies of each other's shards while they have room |
 | [stand-ins](stand-ins.md) | a verified row copy answers for a slow list node until its cutover |
+| [short-cache](short-cache.md) | what a row node keeps first where every page gathers |
 | [gathers-on-all-cores](gathers-on-all-cores.md) | one gateway's gathers can use all of a row node's cores, and a small node leaves Java its room |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |
 | [upgrades](upgrades.md) | records carry their lengths, so that neighbouring releases work together |

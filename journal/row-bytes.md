@@ -1,6 +1,6 @@
 # Fewer bytes in a row copy
 
-Current, since release 0.11.0. **A copy of the benchmark's data is 14% smaller, which misses the aim of a quarter.** With the ids and texts of a usual app it is 29 to 40% smaller.
+Current, since release 0.11.0, but for the tags and the chunks' length: [feeds without tags](feeds-without-tags.md) goes on from here. **A copy of the benchmark's data is 14% smaller, which misses the aim of a quarter.** With the ids and texts of a usual app it is 29 to 40% smaller.
 
 ## The problem
 

@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  *     are left out. It is not used for a table that is read by row
  * @param gistOf if it is given, the cache has the {@link Outlines} of a table that is read by row,
  *     in the place of its blocks
+ * @param isIndexed whether the cache has it as a {@link CellIndex}, and not as the file's blocks
  */
 public record HotTable(
     Table table,
     int rank,
     ToLongFunction<ByteReader> timeOf,
-    @Nullable ToIntFunction<ByteReader> gistOf) {
+    @Nullable ToIntFunction<ByteReader> gistOf, boolean isIndexed) {
   public static final int LAST_RANK = 4;
 
   /** For a table whose cells are read at any age. */
@@ -27,15 +28,18 @@ public record HotTable(
   }
 
   public HotTable(Table table, int rank, ToLongFunction<ByteReader> timeOf) {
-    this(table, rank, timeOf, null);
+    this(table, rank, timeOf, null, !table.readByRow());
   }
 
   public static HotTable outlined(Table table, int rank, ToIntFunction<ByteReader> gistOf) {
-    return new HotTable(table, rank, _ -> 0, gistOf);
+    return new HotTable(table, rank, _ -> 0, gistOf, true);
   }
 
-  /** Whether the cache has it as a {@link CellIndex}. */
-  boolean isIndexed() {
-    return !table.readByRow() || gistOf != null;
+  /**
+   * Blocks are slower to search than an index, but for short cells under half as large. A table may
+   * be listed in both forms, so that a short cache still has all of it.
+   */
+  public static HotTable inBlocks(Table table, int rank) {
+    return new HotTable(table, rank, _ -> 0, null, false);
   }
 }

@@ -62,6 +62,17 @@ class NodeCacheTest {
     assertThat(host.disk().folder("a").list()).hasSizeLessThan(12);
   }
 
+  /** The blocks take 2.7 MB, and the index as much again. */
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 4000, 8000})
+  void aTableInBothFormsNeedsNoFileHoweverMuchOfItsIndexFits(int cacheKib) {
+    RowStore store = open("a", cacheKib << 10);
+    store.cache(List.of(HotTable.inBlocks(TABLE, 1), new HotTable(TABLE, 2)));
+    write(store, 0, POSTS);
+
+    assertThat(fileReads(store, 0, POSTS)).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aShortCacheLeavesOutTheOldestCells(int quarters) {

@@ -100,6 +100,15 @@ final class NodeProcess implements AutoCloseable {
     return new Cpu(byThread);
   }
 
+  /** What it has read from the disk so far. */
+  long diskReadBytes() {
+    return read(Path.of("/proc/" + pid() + "/io"))
+        .lines()
+        .filter(line -> line.startsWith("read_bytes: "))
+        .mapToLong(line -> Long.parseLong(line.split(" ", 2)[1]))
+        .sum();
+  }
+
   private static void add(Path thread, Map<String, Double> byThread) {
     try {
       String name = Files.readString(thread.resolve("comm")).strip();

@@ -19,7 +19,8 @@ public record HotTable(
     Table table,
     int rank,
     ToLongFunction<ByteReader> timeOf,
-    @Nullable ToIntFunction<ByteReader> gistOf, boolean isIndexed) {
+    @Nullable ToIntFunction<ByteReader> gistOf,
+    boolean isIndexed) {
   public static final int LAST_RANK = 4;
 
   /** For a table whose cells are read at any age. */

@@ -105,7 +105,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
 | [replay-or-ship](replay-or-ship.md) | a move replays on each replica. A repair copies a sibling's files, and shares that sibling's vote |
 | [packed-changes](packed-changes.md) | changes are summed and packed |
-| [relays](relays.md) | relays keep in step, and a long replay has one circle |
+| [relays](relays.md) | a long replay has one circle. Until 0.11.0 its relays kept in step |
 | [idle-move](idle-move.md) | a move runs on idle threads and a part of the cores, and spaces its transfers by a shared clock |
 | [pace](pace.md) | until 0.10.0: each node paced a move by its own processors. Until 0.8.0 it also went by its disk's and the requests' latency |
 | [power-cut](power-cut.md) | row copies that reads wait for catch up at full priority, and `deploy` leaves room for a lost zone |
@@ -118,7 +118,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [optional-views](optional-views.md) | a view is a separate store beside each copy |
 | [move-without-idle-cores](move-without-idle-cores.md) | where the full move's 200 s went, and six changes |
 | [relays-derive](relays-derive.md) | relays derive changes for a busy log |
-| [the-log-sends-bytes](the-log-sends-bytes.md) | relays always derive, each chunk has a substitute relay, and counters are not summed |
+| [the-log-sends-bytes](the-log-sends-bytes.md) | relays always derive, and counters are not summed. In 0.11.0 each chunk had a substitute relay |
+| [relays-that-nobody-waits-for](relays-that-nobody-waits-for.md) | a slow row node passes its relaying on, and the others keep its parts on their disks |
+| [a-fetch-without-idle-cores](a-fetch-without-idle-cores.md) | a faster log, headers sorted beside the fetch, and how a move's time falls with more row machines |
 | [one-core-machines](one-core-machines.md) | what did not fit one core and 4 GiB |
 | [list-overflow](list-overflow.md) | a full list store overflows onto its disk |
 | [keyed-views](keyed-views.md) | views are keyed with a secret, and rebuilt while they serve |
@@ -209,6 +211,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [runs/five-hundred-machines](runs/five-hundred-machines.md) | three fifths of the full scale on one-core machines, and why its pages, writes and move missed |
 | [runs/faults-of-0.9.0](runs/faults-of-0.9.0.md) | fault runs on the way to 0.9.0 |
 | [runs/relays-derive-beside-0.8.0](runs/relays-derive-beside-0.8.0.md) | new row nodes beside 0.8.0's |
+| [runs/what-holds-the-fetch](runs/what-holds-the-fetch.md) | six moves on 6, 12 and 24 row machines a side, some with starved ones |
 | [runs/the-write-path-at-full-scale](runs/the-write-path-at-full-scale.md) | what holds a load, an acknowledgement, and twice the peak |
 | [runs/what-a-log-machine-spends](runs/what-a-log-machine-spends.md) | what syncs, packets and merges cost a log machine |
 | [runs/the-stall-after-an-eviction](runs/the-stall-after-an-eviction.md) | two wrong guesses, and what load machines add |

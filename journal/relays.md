@@ -1,6 +1,6 @@
 # Relays in step
 
-Current. A relay fetches a chunk when its own replay gets there, and the others wait for that. A long replay has one circle of relays. A relay that trails or is absent now has [a substitute](the-log-sends-bytes.md#a-relay-that-is-absent-or-behind).
+A long replay still has one circle of relays. The rest held until 0.11.0: [relays no longer keep step](relays-that-nobody-waits-for.md).
 
 ## The problem
 

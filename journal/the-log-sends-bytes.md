@@ -1,6 +1,6 @@
 # The log sends events, and row nodes do the rest
 
-Current. It goes on from [relays](relays.md) and [relays-derive](relays-derive.md).
+Current, but for the substitutes, which [other relays](relays-that-nobody-waits-for.md) have replaced. It goes on from [relays](relays.md) and [relays-derive](relays-derive.md).
 
 ## The problem
 

@@ -9,7 +9,7 @@ import feedshift.runtime.Host;
 /**
  * Has a row node that waits for its first copies touch the memory that their replay will use. A
  * virtual machine's first touch costs about 2 s a GB, which is a tenth of what a fetch computes.
- * See journal/a-fetch-at-the-pace-of-its-links.md.
+ * See journal/a-fetch-without-idle-cores.md.
  */
 public final class IdleMemory {
   /** About what one copy's sorts take for each event. */

@@ -9,19 +9,18 @@ import java.util.concurrent.ConcurrentHashMap;
  * looking for a free core for each thread that wakes, whatever the priority of the others. And no
  * priority reaches a collector or a compiler, since an ordinary user could not raise it again.
  *
- * <p>So idle threads have a third of the cores, and other confined threads a further quarter.
- * Requests run on those too, and take about half. See journal/idle-move.md. Safe on any thread.
+ * <p>Even idle threads slow requests once two thirds of the cores are busy. So all of a move's
+ * threads share one part, where a burst of compiling displaces the builds and adds no load.
+ * Requests run there too. See journal/idle-move.md. Safe on any thread.
  */
 public final class Confinement {
-  private static final double IDLE_PART = 1.0 / 3;
-  private static final double OTHERS_PART = 1.0 / 4;
+  private static final double SHARE = 0.35;
 
   /** On a smaller machine, a part would leave most of the idle time unused. */
   private static final int LEAST_CORES = 16;
 
   private final BitSet all;
-  private final BitSet ofIdleThreads;
-  private final BitSet ofOthers;
+  private final BitSet part;
 
   /** The threads that stay on their cores for good. */
   private final Set<Integer> settled = ConcurrentHashMap.newKeySet();
@@ -29,15 +28,14 @@ public final class Confinement {
   private boolean isConfined;
   private boolean hasEnded;
 
-  /** Divides the caller's cores. Processes that name the same cluster get the same parts. */
+  /** Divides the caller's cores. Processes that name the same cluster get the same part. */
   public Confinement(String cluster) {
     this(Linux.allowedCores(), cluster.hashCode());
   }
 
   Confinement(BitSet all, int place) {
     this.all = all;
-    ofOthers = partOf(all, place, 0, OTHERS_PART);
-    ofIdleThreads = partOf(all, place, OTHERS_PART, IDLE_PART);
+    part = partOf(all, place);
   }
 
   /**
@@ -45,17 +43,22 @@ public final class Confinement {
    * once, and their compilers together would fill the machine.
    */
   public void confineCompiler() {
-    BackgroundPriority.compilerThreads().forEach(thread -> settle(thread, ofOthers));
+    BackgroundPriority.compilerThreads().forEach(this::settle);
+  }
+
+  /** Confines the background threads for good, on a node that digests there while it serves. */
+  public void confineBackgroundThreads() {
+    Linux.threadsNamed("background").forEach(this::settle);
   }
 
   /** Confines the calling idle thread for good. */
   public void confineIdleThread() {
-    settle(Linux.threadId(), ofIdleThreads);
+    settle(Linux.threadId());
   }
 
-  private void settle(int thread, BitSet cores) {
+  private void settle(int thread) {
     settled.add(thread);
-    move(thread, cores);
+    move(thread, part);
   }
 
   /** Confines all other threads of the process, or ends that. */
@@ -66,7 +69,7 @@ public final class Confinement {
       for (int pass = 0; pass < 2; pass++) {
         Linux.threads()
             .filter(thread -> !settled.contains(thread))
-            .forEach(thread -> move(thread, isWanted ? ofOthers : all));
+            .forEach(thread -> move(thread, isWanted ? part : all));
       }
     }
   }
@@ -83,13 +86,12 @@ public final class Confinement {
     }
   }
 
-  /** A share of the cores, after skipping another share of them from a place on. */
-  static BitSet partOf(BitSet all, int place, double skipped, double share) {
+  /** The move's share of the cores, from a place on. */
+  static BitSet partOf(BitSet all, int place) {
     int[] cores = all.stream().toArray();
-    long first = (long) place + (int) (skipped * cores.length);
     BitSet part = new BitSet();
-    for (int taken = 0; taken < (int) (share * cores.length); taken++) {
-      part.set(cores[Math.floorMod(first + taken, cores.length)]);
+    for (int taken = 0; taken < (int) (SHARE * cores.length); taken++) {
+      part.set(cores[Math.floorMod((long) place + taken, cores.length)]);
     }
     return part;
   }

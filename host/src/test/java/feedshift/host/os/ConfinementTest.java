@@ -14,15 +14,14 @@ class ConfinementTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "4; 20; 0; 0; {4, 5, 6, 7}",
-        "4; 20; 0; 0.25; {8, 9, 10, 11}",
-        "4; 20; -2; 0; {4, 5, 18, 19}",
-        "0; 18; 2147483647; 0.25; {5, 6, 7, 8}"
+        "4; 20; 0; {4, 5, 6, 7, 8}",
+        "4; 20; -2; {4, 5, 6, 18, 19}",
+        "0; 18; 2147483647; {1, 2, 3, 4, 5, 6}"
       })
-  void aPartIsOfTheAllowedCores(int from, int to, int place, double skipped, String quarter) {
+  void aPartIsOfTheAllowedCores(int from, int to, int place, String part) {
     BitSet allowed = new BitSet();
     allowed.set(from, to);
-    assertThat(Confinement.partOf(allowed, place, skipped, 0.25)).hasToString(quarter);
+    assertThat(Confinement.partOf(allowed, place)).hasToString(part);
   }
 
   /** The kernel ignores cores that the machine lacks, so a small one can pass for a large one. */
@@ -31,7 +30,7 @@ class ConfinementTest {
     BitSet real = Linux.allowedCores();
     BitSet all = (BitSet) real.clone();
     all.set(4000, 4016);
-    BitSet part = Confinement.partOf(all, -3, 0, 0.25);
+    BitSet part = Confinement.partOf(all, -3);
     part.and(real);
     Confinement confinement = new Confinement(all, -3);
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {

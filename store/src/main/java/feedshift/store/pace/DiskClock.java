@@ -34,7 +34,8 @@ final class DiskClock {
     WRITES_PAUSED_UNTIL,
     EARNED_PAUSE_NANOS,
     MEDIAN_WRITE_NANOS,
-    STALLED_NANOS;
+    STALLED_NANOS,
+    LAST_WRITE_ENDED;
 
     long offset() {
       return (long) Long.BYTES * ordinal();
@@ -55,12 +56,15 @@ final class DiskClock {
   /** A write that takes more than so many times the median has stalled. */
   private static final int STALL_FACTOR = 6;
 
+  /** Short writes lower the median, and the log hardly feels a delay below this. */
+  private static final long LEAST_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
   /** Each write moves the median toward its own time by this part. */
   private static final int MEDIAN_STEP = 64;
 
   /**
    * A sound disk stalls a few times a second too, and to pause for each would halve its speed. So
-   * stalls add up, other writes take a part of their time off, and a pause needs a sum this large.
+   * stalls add up, a part of the time outside pauses comes off, and a pause needs a sum this large.
    */
   private static final long TOLERATED_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -109,12 +113,19 @@ final class DiskClock {
   private boolean isStallAmongMany(long took) {
     long median = usualNanos(Field.MEDIAN_WRITE_NANOS);
     set(Field.MEDIAN_WRITE_NANOS, median + Long.signum(took - median) * median / MEDIAN_STEP);
-    boolean isStall = took > STALL_FACTOR * median;
-    long stalled =
-        Math.clamp(get(Field.STALLED_NANOS), 0, 2 * TOLERATED_STALL_NANOS)
-            + (isStall ? took : -took / FORGIVEN_PART);
+    boolean isStall = took > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * median);
+    long now = host.nanoTime();
+    long passed = Math.min(since(Field.LAST_WRITE_ENDED, now), since(Field.WRITES_PAUSED_UNTIL, now));
+    set(Field.LAST_WRITE_ENDED, now);
+    long before = Math.clamp(get(Field.STALLED_NANOS), 0, 2 * TOLERATED_STALL_NANOS);
+    long stalled = Math.max(0, before - passed / FORGIVEN_PART) + (isStall ? took : 0);
     set(Field.STALLED_NANOS, stalled);
     return isStall && stalled > TOLERATED_STALL_NANOS;
+  }
+
+  private long since(Field moment, long now) {
+    long ahead = get(moment) - now;
+    return ahead > MOST_WAIT_NANOS ? Long.MAX_VALUE : Math.max(0, -ahead);
   }
 
   private long usualNanos(Field field) {

@@ -44,7 +44,11 @@ def run():
         starved = [name for name in c.names("east", "row") if "no idle core" in c.log(name)]
         if moved and not CONTROL and not starved:
             broken("no idle thread was starved")
-        verdict(moved, "the move %s after %.0f s, and %d row nodes gave their idle threads up" % ("ended" if moved else "had not ended", time.time() - began, len(starved)))
+        verdict(
+            moved,
+            "the move %s after %.0f s, and %d row nodes gave their idle threads up"
+            % ("ended" if moved else "had not ended", time.time() - began, len(starved)),
+        )
 
 
 main(run)

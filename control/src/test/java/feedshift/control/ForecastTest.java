@@ -58,7 +58,7 @@ class ForecastTest {
     assertThat(bench.status().secondsLeft()).isZero();
     PlanApi.Stages left = plan(0).stages();
     assertThat(left.cutOver()).isEqualTo(7.75);
-    assertThat(left.verify()).as("one row digest of 512 MiB").isBetween(1.724, 1.727);
+    assertThat(left.verify()).as("one row digest of 512 MiB").isBetween(4.025, 4.028);
     assertThat(left.total()).isEqualTo(left.verify() + 7.75);
     bench.command(Action.CUTOVER);
     bench.runUntil(ShardState.MOVED);

@@ -115,7 +115,8 @@ final class DiskClock {
     set(Field.MEDIAN_WRITE_NANOS, median + Long.signum(took - median) * median / MEDIAN_STEP);
     boolean isStall = took > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * median);
     long now = host.nanoTime();
-    long passed = Math.min(since(Field.LAST_WRITE_ENDED, now), since(Field.WRITES_PAUSED_UNTIL, now));
+    long passed =
+        Math.min(since(Field.LAST_WRITE_ENDED, now), since(Field.WRITES_PAUSED_UNTIL, now));
     set(Field.LAST_WRITE_ENDED, now);
     long before = Math.clamp(get(Field.STALLED_NANOS), 0, 2 * TOLERATED_STALL_NANOS);
     long stalled = Math.max(0, before - passed / FORGIVEN_PART) + (isStall ? took : 0);

@@ -121,7 +121,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [relays-derive](relays-derive.md) | relays derive changes for a busy log |
 | [the-log-sends-bytes](the-log-sends-bytes.md) | relays always derive, and counters are not summed. In 0.11.0 each chunk had a substitute relay |
 | [relays-that-nobody-waits-for](relays-that-nobody-waits-for.md) | a slow row node passes its relaying on, and the others keep its parts on their disks |
-| [a-fetch-without-idle-cores](a-fetch-without-idle-cores.md) | a faster log, headers sorted beside the fetch, and how a move's time falls with more row machines |
+| [a-fetch-without-idle-cores](a-fetch-without-idle-cores.md) | the log's rate, headers sorted beside the fetch, and how a move's time falls with more row machines |
 | [one-core-machines](one-core-machines.md) | what did not fit one core and 4 GiB |
 | [list-overflow](list-overflow.md) | a full list store overflows onto its disk |
 | [keyed-views](keyed-views.md) | views are keyed with a secret, and rebuilt while they serve |

@@ -16,7 +16,7 @@ A profile also showed that a fifth of the fetch's computing was the first touch 
 
 | change | its gain by itself |
 | --- | --- |
-| A log node with its own machine works at 60 MB/s for each core in place of 34, and spaces its slices for 50 in place of 33 | Lifting the first limit alone took a fetch from 26 s to 21, with 7% more data but warm code. The second was not timed by itself |
+| A log node with its own machine worked at 60 MB/s for each core in place of 34, and spaced its slices for 50 in place of 33. [That was taken back](#the-logs-rate-was-too-high) | Lifting the first limit alone took a fetch from 26 s to 21, with 7% more data but warm code. The second was not timed by itself |
 | 24 chunks of each partition are in flight, within a sixteenth of the heap | Not timed by itself |
 | Headers are queued, and sorted on a worker | At first only the partition that filled the sorter waited. But a save waits for all partitions, and they for the save, so the log's output fell to a third for 2 s in every 10. The separate thread came after the runs, and is not timed |
 | An empty row node touches the memory for its sorts while it waits for the move | The first touch fell from 8.4 of 45 CPU-s to 2.4 of 33, for about as many bytes of sorts |
@@ -39,7 +39,16 @@ These are seconds at full scale, with 11 log machines. They are **arithmetic:** 
 | catch-up, digests and trial | 25 | 25 | 25 | 25 | 25 |
 | the move | 152 | 128 | 113 | 103 | 96 |
 
-That needs one content shard for each node of a team. Some costs do not fall with more machines: every node takes in 1 GB of headers and sorts them, for about 11 CPU-s, and compiles for 12. The log's rate allows 30 s.
+That needs one content shard for each node of a team. Some costs do not fall with more machines: every node takes in 1 GB of headers and sorts them, for about 11 CPU-s, and compiles for 12. The log's higher rate allowed 30 s.
+
+## The log's rate was too high
+
+A full run with that rate, 24 row machines and 12 log machines a side moved in 86 s, with a fetch of 35. But one load machine's ack p99 rose from about 50 ms to between 90 and 266 through the fetch, and fell back after it.
+My runs had half of the live events, so their log machines had more to spare.
+
+So the rate and the slices are those of 0.11.0 again. The rate rises from there by up to two fifths, in steps of half a second, only while half of the machine stays idle. Time that the host takes does not count as idle.
+It never falls below the old rate, since [a pace that followed the load](pace.md) once made the whole fetch wait for the busiest log node.
+At the least rate, a log machine of 3 cores sends 65 MB/s. By arithmetic the fetch then takes at least 53 s with 11 of them, 49 with 12 and 39 with 15, whatever the table above says. The rising rate has not run on separate machines.
 
 ## Options that were not built
 
@@ -51,5 +60,6 @@ That needs one content shard for each node of a team. Some costs do not fall wit
 
 ## Wrong guesses
 
+- I took noisy runs, in which the higher rate showed no further harm to acknowledgements, as leave to raise it.
 - I moved the keeping of chunks to workers, to put it ahead of the presort. It has half of the background threads anyway, so that was undone before it was timed.
 - I expected the log's sending to be what slows acknowledgements. [Bare bytes, reads and computing each did little harm](runs/what-holds-the-fetch.md#acknowledgements).

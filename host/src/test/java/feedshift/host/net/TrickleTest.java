@@ -41,8 +41,8 @@ class TrickleTest {
     Trickle trickle = new Trickle(3, 0);
     long now = 60_000_000_000L;
     assertThat(trickle.reserve(now)).isZero();
-    assertThat(trickle.reserve(now)).isBetween(600_000L, 700_000L);
-    assertThat(trickle.reserve(now)).isBetween(1_200_000L, 1_400_000L);
+    assertThat(trickle.reserve(now)).isBetween(900_000L, 1_100_000L);
+    assertThat(trickle.reserve(now)).isBetween(1_800_000L, 2_200_000L);
   }
 
   @ParameterizedTest
@@ -72,7 +72,7 @@ class TrickleTest {
             .isNegative();
         assertThat(answers.get(i).join().isSliced()).isEqualTo(sent.get(i).isSliced());
       }
-      assertThat(System.nanoTime() - began).as("4 MB at 150 MB/s").isGreaterThan(23_000_000);
+      assertThat(System.nanoTime() - began).as("4 MB at 100 MB/s").isGreaterThan(35_000_000);
       assertThat(cluster.crashes).isEmpty();
     }
   }

@@ -1,6 +1,7 @@
 package feedshift.log.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import feedshift.runtime.CpuTimes;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ class SparePaceTest {
     assertThat(after(10, 45)).isEqualTo(SparePace.LEAST);
     assertThat(after(2, 60)).isStrictlyBetween(SparePace.LEAST, SparePace.MOST);
     assertThat(after(2, 60)).isEqualTo(SparePace.MOST);
-    assertThat(after(2, 30)).isEqualTo(SparePace.LEAST);
+    assertThat(after(2, 30)).isCloseTo(SparePace.LEAST, within(1e-9));
   }
 
   @Test

@@ -52,7 +52,7 @@ final class BuildOrder {
   /** The row copies that a shard begins with. */
   long first(int number, Shard shard) {
     long rows = fleet.all(number) & Shard.ROWS;
-    if (!shard.wish().wantsRow()
+    if (!shard.wish().wantsRow() || feedshift.runtime.Lab.get(8, 0) > 0
         || !shard.seats().isSettled()
         || !fleet.canLeaveCopiesBehind()
         || fleet.isSecondMove()

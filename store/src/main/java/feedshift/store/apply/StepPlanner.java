@@ -143,6 +143,7 @@ final class StepPlanner {
     if (throttle.isHarmless()) {
       return Waves.onIdleMachine(shards, allThreads());
     }
+    if (feedshift.runtime.Lab.get(7, 0) > 0 && node.role() == Role.ROW) return Math.min(shards, throttle.cores());
     boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
     int most = isRead ? threads() : allThreads();
     return Math.min(shards, isUrgent ? most : Math.min(most, throttle.cores()));

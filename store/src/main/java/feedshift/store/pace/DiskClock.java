@@ -76,14 +76,22 @@ final class DiskClock {
   /** Runs a transfer in its turn, with so many under way on the machine on average. */
   void run(Kind kind, double depth, Runnable transfer) {
     Field usualTime = kind == Kind.READ ? Field.USUAL_READ_NANOS : Field.USUAL_WRITE_NANOS;
+    long t0 = host.nanoTime();
     if (kind == Kind.WRITE) {
       host.rest(nanosUntil(get(Field.WRITES_PAUSED_UNTIL), host.nanoTime()));
     }
+    long t1 = host.nanoTime();
     host.rest(book((long) (usualNanos(usualTime) / depth)));
     long began = host.nanoTime();
     transfer.run();
     long took = host.nanoTime() - began;
     long usual = usualNanos(usualTime);
+    int c = kind == Kind.READ ? 0 : 8;
+    feedshift.runtime.Lab.add(c, 1);
+    feedshift.runtime.Lab.add(c + 1, took);
+    feedshift.runtime.Lab.add(c + 2, began - t1);
+    feedshift.runtime.Lab.add(c + 3, t1 - t0);
+    feedshift.runtime.Lab.add(c + 4, took > STALL_FACTOR * usual ? 1 : 0);
     set(usualTime, usual + (Math.min(took, MOST_COUNTED * usual) - usual) / SMOOTHING);
     if (kind == Kind.WRITE) {
       pauseAfter(took > STALL_FACTOR * usual ? took : 0);
@@ -110,10 +118,11 @@ final class DiskClock {
   private void pauseAfter(long stallNanos) {
     long now = host.nanoTime();
     long earned = Math.clamp(get(Field.EARNED_PAUSE_NANOS), 0, MOST_EARNED_NANOS);
-    long pause = Math.min(PAUSE_FACTOR * stallNanos, Math.min(earned, LONGEST_PAUSE_NANOS));
+    long pause = Math.min(feedshift.runtime.Lab.get(5, PAUSE_FACTOR) * stallNanos, Math.min(earned, LONGEST_PAUSE_NANOS));
     if (pause > 0 && nanosUntil(get(Field.WRITES_PAUSED_UNTIL), now) == 0) {
       set(Field.WRITES_PAUSED_UNTIL, now + pause);
       earned -= pause;
+      feedshift.runtime.Lab.add(16, pause);
     }
     set(Field.EARNED_PAUSE_NANOS, earned + EARNED_PER_WRITE_NANOS);
   }

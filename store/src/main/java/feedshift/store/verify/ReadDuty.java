@@ -1,12 +1,11 @@
 package feedshift.store.verify;
 
 import feedshift.core.api.ControlApi.ShardPlan;
-import feedshift.core.config.Layout;
-import feedshift.core.config.Role;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,14 +21,14 @@ public final class ReadDuty {
 
   private static final int ENOUGH_SIBLINGS = 2;
 
-  private final Layout layout;
+  private final IntPredicate isRowNode;
   private final int self;
   private final LongSupplier clock;
   private long sparedUntil;
   private boolean isOnDuty;
 
-  public ReadDuty(Layout layout, int self, LongSupplier clock) {
-    this.layout = layout;
+  public ReadDuty(IntPredicate isRowNode, int self, LongSupplier clock) {
+    this.isRowNode = isRowNode;
     this.self = self;
     this.clock = clock;
     sparedUntil = clock.getAsLong() + SPARED_NANOS;
@@ -59,11 +58,7 @@ public final class ReadDuty {
   private boolean doesWithoutThisNode(ShardPlan plan) {
     int[] others =
         Arrays.stream(plan.holders()).filter(node -> node != self && !plan.bars(node)).toArray();
-    long rows = Arrays.stream(others).filter(this::isRowNode).count();
+    long rows = Arrays.stream(others).filter(isRowNode).count();
     return rows >= ENOUGH_SIBLINGS && rows < others.length;
-  }
-
-  private boolean isRowNode(int node) {
-    return layout.node(node).roles().contains(Role.ROW);
   }
 }

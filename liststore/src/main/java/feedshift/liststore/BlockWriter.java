@@ -1,5 +1,6 @@
 package feedshift.liststore;
 
+import feedshift.engine.Packing;
 import feedshift.engine.CellSink;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteWriter;
@@ -56,6 +57,16 @@ final class BlockWriter implements CellSink, WithheldEntries.Counter {
       buffer.put(value, offset, length);
     }
     flush(blocks.pieceBytes);
+  }
+
+  @Override
+  public Packing.Level packingOfValues() {
+    return blocks.packing.get();
+  }
+
+  @Override
+  public boolean rewritesInPlace() {
+    return true;
   }
 
   @Override

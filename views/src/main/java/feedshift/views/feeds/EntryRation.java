@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
  * on the data, so it measures that, and cuts the deliveries that are left by the room that is left.
  */
 final class EntryRation {
-  /** What an entry takes at the least. */
-  private static final int LEAST_ENTRY_BYTES = 14;
+  /** What an entry takes at the least, which is its id. */
+  private static final int LEAST_ENTRY_BYTES = 8;
 
   private static final int ENTRIES_PER_LOOK = 512;
 

@@ -62,7 +62,7 @@ def events(t0,t1):
     return ev
 def analyse(spec,out,S,sets):
     r=json.load(open(out+'/result.json')); s0=r['start_unix_ms']/1e3
-    say('## '+spec+' '+' '.join(f'{k}={r.get(v)}' for k,v in dict(move='move_s',whole='whole_s',base='ack_p99_baseline_ms',ratio='ack_p99_ratio',wratio='ack_p99_whole_ratio',page='page_p99_worst_ms',wrong='wrong').items()),'steal',(S[-1][3][2]-S[0][3][2])//100)
+    say('## '+spec+' '+' '.join(f'{k}={r.get(v)}' for k,v in dict(move='move_s',whole='whole_s',base='ack_p99_baseline_ms',ratio='ack_p99_ratio',wratio='ack_p99_whole_ratio',page='page_p99_worst_ms',failed='failed_calls',stages='stages',wrong='wrong').items()),'steal',(S[-1][3][2]-S[0][3][2])//100)
     sec=co.defaultdict(list); ph={}
     for x in csv.DictReader(open(out+'/seconds.csv')): sec[int(x['second'])].append(x); ph[int(x['second'])]=x['phase']
     m0=min(s for s in ph if ph[s]=='move'); ev=events(s0+m0-1,time.time()); warn=ev.pop('warn',[])
@@ -79,7 +79,7 @@ def analyse(spec,out,S,sets):
         io=[y-x for x,y in zip(a[3],b[3])]; p99=[float(x['ack_p99_ms']) for x in sec[s]]
         rq=sum(v for c,v in wt.items() if c in RQ); own=sum(v for c,v in cpu.items() if c in RQ)
         if a[1]>=100: Y[a[1]-100].append((st.mean(p99),st.mean(float(x['ack_p50_ms']) for x in sec[s]),sum(cpu.values()),own,rq,io[0]/1e6,io[1]/1e6,io[28]/max(1,io[29]))); continue
-        if 'TAB' in spec and (k!='baseline' or s>m0-3):
+        if 'TAB' in spec and (k!='baseline' and st.mean(p99)>12.5 or k=='baseline' and s>m0-2):
             if k=='baseline': b0=cpu
             T.append(f"{s-m0} {st.mean(p99):.0f} c{sum(cpu.values()):.0f} q{rq:.1f} {io[0]/1e7:.0f}/{io[1]/1e7:.0f}"+(f" D{io[27]/1e6:.0f}" if io[27]>5e6 else '')+(f" s{io[15]}" if io[15]>30 else '')+(f" P{io[19]/1e9:.1f}" if io[19] else '')+(' '+' '.join(f'{c}{v:.1f}' for c,v in (cpu-b0).most_common(4)) if st.mean(p99)>12.5 else ''))
         rec=(p99,cpu,io,wt); G[(k,None)].append(rec)
@@ -125,10 +125,11 @@ try:
         if syn:
             subprocess.run(f'gcc -O2 -pthread {os.path.dirname(os.path.abspath(__file__))}/load.c -o {W}/load && dd if=/dev/zero of={W}/syn bs=1M count=1026 oflag=direct status=none',shell=True)
         out=f'{W}/o{n}'; shutil.rmtree(out,ignore_errors=True)
-        g=subprocess.Popen([FS,*map(str,['bench','--dir',C,'--fraction',fr,'--seed',7,'--keep-list','--warm-up-s',int(os.environ.get('WARM',20)) if n==0 else 8,'--baseline-s',int(os.environ.get('BASE',10))+8*len(syn),'--after-s',1,'--out',out]+os.environ.get('BENCH','').split())],stdout=subprocess.DEVNULL,stderr=open(out+'.err','w'))
+        g=subprocess.Popen([FS,*map(str,['bench','--dir',C,'--fraction',fr,'--seed',7,'--keep-list','--warm-up-s',int(os.environ.get('WARM',20)) if n==0 else 8,'--baseline-s',int(os.environ.get('BASE',10))+8*len(syn),'--after-s',1,'--out',out]+(['--no-throttle'] if 'FLAT' in name else [])+os.environ.get('BENCH','').split())],stdout=subprocess.DEVNULL,stderr=open(out+'.err','w'))
         while g.poll() is None and 'Warming up' not in rd(out+'.err'): time.sleep(.2)
         SYN[:]=[time.time()+int(os.environ.get('WARM',20)),8*len(syn),syn,subprocess.Popen([W+'/load',W+'/syn'])] if syn else []
         say(f'warming at {time.time()-T0:.0f}'); S=[]; stop=[]; w=threading.Thread(target=watch,args=(nodes(),g.pid,sets,S,stop)); w.start()
+        if 'DEAD' in name: threading.Timer(8+int(os.environ.get('BASE',10))+int(name[4:]),lambda:[os.kill(p,9) for k,p in nodes().items() if k in('east-row-1','west-row-3')]).start()
         try: g.wait(max(1,min(330,860-(time.time()-T0))))
         except subprocess.TimeoutExpired: g.terminate(); say('timeout')
         stop.append(1); w.join()

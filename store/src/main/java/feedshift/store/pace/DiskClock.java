@@ -141,6 +141,7 @@ final class DiskClock {
     if (pause > 0 && nanosUntil(get(Field.WRITES_PAUSED_UNTIL), now) == 0) {
       set(Field.WRITES_PAUSED_UNTIL, now + pause);
       earned -= pause;
+      feedshift.runtime.Lab.add(16, pause);
     }
     set(Field.EARNED_PAUSE_NANOS, earned + EARNED_PER_WRITE_NANOS);
   }

@@ -3,7 +3,7 @@
 import collections as co, csv, datetime, glob, json, os, re, shutil, subprocess, sys, time
 FS=os.path.dirname(os.path.abspath(__file__))+'/../cli/target/feedshift/bin/feedshift'; O='/tmp/one'; shutil.rmtree(O,ignore_errors=True); T=time.time()
 def cpu(): return [int(x) for x in open('/proc/stat').readline().split()[1:]]
-c0=cpu(); p=subprocess.run([FS,*'bench --scale box --seed 7 --keep-list --baseline-s 25 --after-s 1 --out'.split(),O,*sys.argv[1:]],capture_output=True,text=True)
+c0=cpu(); p=subprocess.run([FS,*'bench --scale box --seed 7 --keep-list --baseline-s 20 --after-s 1 --out'.split(),O,*sys.argv[1:]],capture_output=True,text=True)
 print('##',*sys.argv[1:],'rc',p.returncode,f'wall {time.time()-T:.0f} steal {(cpu()[7]-c0[7])//100}')
 try: r=json.load(open(O+'/result.json'))
 except OSError: sys.exit(print(p.stderr[-900:]))

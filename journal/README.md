@@ -108,6 +108,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [packed-changes](packed-changes.md) | changes are summed and packed |
 | [relays](relays.md) | a long replay has one circle. Until 0.11.0 its relays kept in step |
 | [idle-move](idle-move.md) | a move runs on idle threads and a part of the cores, and spaces its transfers by a shared clock |
+| [even-load](even-load.md) | on a shared machine, all of a move's threads keep to one part of the cores, and its writes pause only while the disk keeps stalling |
 | [pace](pace.md) | until 0.10.0: each node paced a move by its own processors. Until 0.8.0 it also went by its disk's and the requests' latency |
 | [power-cut](power-cut.md) | row copies that reads wait for catch up at full priority, and `deploy` leaves room for a lost zone |
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |

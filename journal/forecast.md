@@ -30,6 +30,17 @@ Those were the rates until 0.8.0. [Its full run](runs/full-run-of-0.8.0.md) gave
 
 A node's progress counts bytes, so the figure is too low while one content shard is built alone.
 
+Release 0.12.0 has new rates, since those took builds and digests for about twice as quick as they are. At `box` the status showed 28 s left when 48 were, and 7 s when 12 were.
+
+| rate | value | from |
+| --- | --- | --- |
+| the log's scan, with a machine of its own | 1.5M events a core-second | 790M events in 35 to 50 s, on a third of 36 cores |
+| the same on a shared machine | 0.75M | 37M events in 11 s at `box` |
+| build | 50 MB a core-second | 42 s for 9.8 GB of list bytes on four cores, and 27 to 35 s at `box` |
+| row digest, with the cache's filling and cold code | 150 MB a core-second | 13 to 16 s on those four cores, and 12 s at `box` |
+
+[The runs at `box`](runs/box-runs-of-0.12.0.md) have what the status showed afterwards.
+
 ## The time left
 
 It is the model's work that is left, at the speed of about the last half of the move. The model's own speed counts until a twentieth of the move has been seen.

@@ -1,6 +1,6 @@
 # A move that uses only what is idle
 
-Current. It replaces the rests of [pace](pace.md) and the time slots of [move-pipeline](move-pipeline.md#time-slots-at-the-disk). Their code, with `Headroom` and the gentle start, is in 9460e999.
+Current, but [even-load](even-load.md) has changed the pauses, the parts of the cores and the rates, and answers [what to try next](#what-to-try-next). It replaces the rests of [pace](pace.md) and the time slots of [move-pipeline](move-pipeline.md#time-slots-at-the-disk). Their code, with `Headroom` and the gentle start, is in 9460e999.
 
 On a quiet host, `box` now [moves in 59 s at an ack ratio of 1.22 and 1.36](#the-result), where 0.9.3 takes 77 to 84 s at 2.5 to 3.6. So the time just meets its floor, and the ratio missed its own in one run of two. The third copy is verified after 94 to 96 s, which is later than in 0.9.3.
 

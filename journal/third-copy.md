@@ -21,6 +21,30 @@ In control's model, a row node at half speed lengthens a move of 75 s by under a
 
 No wait at all was not tried. A copy that is a second late would then cost a verification of its own, and small moves would seldom end whole.
 
+Since 0.12.0, a copy gets no wait at all if its progress says that it could not end within it. A late digest gets a flat 3 s, since it needs no verification of its own. In control's model the move of 45 s above takes 42. At full scale both waits together had been up to 9 s.
+
+### A node whose copies trail
+
+In [0.11.0's full run](runs/where-the-time-goes-in-0.11.0.md), such nodes digested one shard at a time, which made `whole_s` 43 s longer than the move. That rule was meant for the daily verification, and now holds only while all the copies that are being digested already serve.
+A node also counted as serving from its first verified shard on, and then gave up half of its cores, or its idle threads. But gateways keep away from it while it is busy, for a minute after the cutover. So `ReadDuty` lets it go on as in the move, for as long as they do and each of its shards has two other copies to read.
+
+In the first full run with this, all copies were verified 15 s after the cutover. That run had 24 row machines a side in place of 15, so not all of the gain is this change's.
+
+### The trial beside the digests
+
+Shadow reads began in the last third of a node's digests, and their share needs 6 s to rise. With digests of 4 s, a cutover on separate machines came 6.5 s after the last one. The verification of half of the shards had lapsed by then, and was repeated for 5 s more.
+They now begin when a node has caught up. In control's model, digests of 6 s are followed by 2 s of trial and no repeat.
+
+### What was left alone
+
+These rest on arithmetic, and were not built.
+
+| idea | why not |
+| --- | --- |
+| A shard's digest while others still build | A row machine builds all of its shards at once, with 89% of its cores computing, so they end together and a digest would only take their cores. The verified cut must also follow the catch-up. What shortens the digests is less CPU for each byte, or more machines |
+| When two copies of a shard are slow, ship the quick one's files | A node's share took about 48 s at the copying rate in 0.11.0, and the slow nodes were 25 s late. Their hosts would starve the copying too |
+| Or cut over on one row copy and the list copy | The list copy is not durable, and one row node cannot carry its team's reads |
+
 ### How the late copy is verified
 
 Until now, a late copy stopped at the cut that had passed, digested it, and was compared with that digest. The rest of its catch-up was never compared.
@@ -50,9 +74,9 @@ and gets a sibling's files. That needs no fetch and no sort, and [replay-or-ship
 | six runs at `box` with two builds, and the row nodes held to 6 or 8 cores by a trial of the new pace | 66 to 83 | 91 to 117 |
 | 0.005 of the full size, on eight cores of a busy machine, before and after that pace and the read-ahead | 58, 45 | 81, 59 |
 
-**These rows do not compare the two designs,** since the pace differs too. Three builds under the new pace were not timed, so the choice rests on arithmetic and on prototypes: those moved `box` in 49 to 64 s with two copies a side, and in 74 to 92 s with three under like settings.
+**These rows do not compare the two designs,** since the pace differs too. [A later trial](even-load.md#options-that-lost) did, and three builds tripled the ack p99. The first choice rested on arithmetic and on prototypes: those moved `box` in 49 to 64 s with two copies a side, and in 74 to 92 s with three under like settings.
 In three of the six runs, the disk slowed down once about 8 GB had been written, so six copies at once would write half of their 16 GB after that.
-Three at once is what `BuildOrder.first` gives for a small or held move. The third copy took 25 to 34 s at `box`, where 2.7 GB at the copying rate of 128 MiB/s need 20. So `whole_s` is over its goal of 85 s.
+Three at once is what `BuildOrder.first` gives for a small or held move. The third copy took 25 to 34 s at `box`, where 2.7 GB at the copying rate of 128 MiB/s need 20. So `whole_s` was over its floor of 85 s in 0.11.0.
 
 - A small move builds all three. Its time is the trial's, so it would only lose a copy for a while. So does a held move, which is in no hurry.
 - Two builds have no slack, so control picks the nodes that are least starved. An idle node shows no load, but its timers run late: each reports when over 15% of its last hundred ticks were 3 ms late.

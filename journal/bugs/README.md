@@ -511,9 +511,11 @@ Scripts: `faults/verification`.
 
 - [A copy that went wrong after its verification still cut over](copy-goes-wrong-before-its-cutover.md)
 - [A dead list node kept a failed shard down](dead-list-node-keeps-a-failed-shard-down.md)
+- [A list copy that failed its verification barred its sound spare too](barred-list-copy-bars-its-sound-spare.md)
 - [A mismatch was cleared without the copy that differed](mismatch-is-cleared-without-the-copy-that-differed.md)
 - [A pause kept a mended list copy from serving](pause-keeps-a-mended-list-copy-barred.md)
 - [A rollback handed the reads to a rebuilt list copy with no comparison](rebuilt-list-copy-serves-uncompared.md)
+- [A rollback let a second list copy serve that was never compared](rollback-lets-an-uncompared-spare-serve.md)
 - [A row node with a failed disk kept another's rebuilt copies barred](stuck-row-node-keeps-a-rebuilt-copy-barred.md)
 - [A verification that was called off erased a mismatch](called-off-verify-erases-a-mismatch.md)
 - [A wrong list copy served on, although row copies had shown it wrong or could have](wrong-list-copy-serves-on.md)

@@ -1,0 +1,33 @@
+# The runs at `box` on the way to 0.12.0
+
+These are the runs behind [even-load](../even-load.md). Each series had one 32-core AMD EPYC virtual machine to itself. None had a wrong answer.
+
+## Trials
+
+They had a baseline of 10 to 20 s, no `finish` and no final check, and a script sampled all threads each second. A *warm* run followed a rollback on the cluster of the line above, with new row processes.
+Where a cell has slashes, those settings took turns inside the move. "Stolen" is the CPU-seconds that the machine lost to its host.
+
+| commit | settings | move, s | whole, s | baseline's ack p99, ms | ack ratio: move, whole | page p99, worst 10 s | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9f6fb08c | 0.11.0's; the third copy at 40/100/200% | 65.3 | 93.8 | 9.5 | 1.29, 1.41 | 10.4 | 10 |
+| | warm; no pauses; the log at 0.2; 4 reads; 150%; 2/4 writes, 10/24 cores | 48.2 | 69.0 | 9.5 | 2.22, 1.91 | 8.8 | 7 |
+| | warm; no pauses; 8 builders; 200%; 2/4 writes, 10/18 cores | 43.2 | 68.0 | 9.7 | 1.35, 1.57 | 14.4 | 12 |
+| | warm; no pauses; three builds on 16 cores | 60.8 | 60.8 | 9.2 | 3.27, 3.27 | 12.6 | 1 |
+| 18cb01ef | stalls add up; the log at 0.2; 3 reads; 40%. Artificial loads raised its baseline | 53.7 | 89.5 | 10.4 | 1.18, 1.19 | 12.1 | 21 |
+| | warm; idle compilers; the log at 0.14; 1.2 writes; 70% | 65.3 | 86.7 | 9.5 | 1.26, 1.23 | 7.9 | 2 |
+| | warm; the log at 0.2; 70%; 10/7/16 cores | 55.9 | 82.3 | 9.0 | 1.31, 1.41 | 11.5 | 16 |
+| e7fd5158 | the log at 0.18; 70%; smaller row files | 60.1 | 86.5 | 9.6 | 1.34, 1.36 | 10.0 | 31 |
+| | warm; **`--no-throttle`** | 30.5 | 52.9 | 8.9 | 2.76, 2.49 | 29.6 | 1 |
+| | warm; **a row node of each side is killed** 8 s into the move | 59.1 | none | 9.5 | 1.27, 1.19 | 8.4 | 2 |
+| 1223e928 | one part of 12 cores; a very busy host | 84.6 | 122.5 | 14.1 | 1.85, 2.06 | 24.4 | 723 |
+| | one part of 10 cores; a host that was busy for the first half | 63.3 | 83.8 | 17.5 | 1.22, 1.13 | 23.2 | 167 |
+| | 12 cores; **`--starve none`** | 62.8 | 82.7 | 10.6 | 1.26, 1.24 | 10.0 | 1 |
+| | 12 cores; **`--starve row,list`** | 82.2 | 128.6 | 10.8 | 1.44, 1.33 | 12.8 | 2 |
+
+- **Without the throttle** the move is twice as quick, and writes take 2.8 times as long. So the brief's first hazard is real, and the throttle is what cures it.
+- **With a dead row node the move ends,** and no call failed. The east lost one of its two builders, so the third began from nothing, and that side took 59 s. The west lost the node that was to follow, and took 49.
+- **Beside a starved row node and list node the move was 31% longer,** where 15% is allowed. Control did leave the starved row node for the third copy, and did not wait for the starved list node.
+  All of the loss was in the builds of the two sound nodes, 48 s for 27, while the ack p99 was at 16 to 56 ms for half a minute. That looks like a slow spell of the disk, but this run did not count the pauses.
+  The starved node then took 47 s for the third copy.
+
+The trials' switches and scripts are in those four commits, which main keeps only in its history.

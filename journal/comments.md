@@ -31,6 +31,26 @@ If two posts do share a row, the gateway drops the other post's comments, since 
 
 An erased event must keep its length, and needs 12 bytes for its hash and checksum. A short edit gains them by packing its three ids. A comment has four, so it takes no code in `PackedHead`, and the log pads it as it pads a post with long ids. That costs at most 9 bytes.
 
+## Measured
+
+[The costs of other calls](../docs/call-costs.md#streams-blocks-comments-and-takedowns) has single calls. A list of 50 took 3 to 8 ms, with 100,000 comments on the post and with a million.
+
+One run asked whether such a post harms anyone else. All 18 nodes of a local cluster and a Python client shared four cores, so the times are those of a saturated machine, and only the failures count.
+A bystander read another feed every 10 ms, and wrote posts, which it then looked for in the other data center. None of its 12,000 reads failed.
+
+| meanwhile | its page, p99 in ms | its post shown abroad, worst in s | the heavy caller |
+| --- | --- | --- | --- |
+| nothing, on nodes that had just started | 226 | 0.6 | |
+| a million comments are loaded on one post | 93 | 2.4 | took 62 s |
+| eight callers read that list, on the list and the row store | 28, 34 | 0.3 | no failure |
+| one user blocks all but one of the 100,000 writers | 35 | 1.6 | took 13 s |
+| eight callers read the list as that user, on both stores | 29, 27 | 0.4 | all 48 reads got 503, since each must pass 200,000 comments, and they take turns |
+| the newest 100,000 comments are hidden, unhidden and deleted | 38, 45, 55 | 2.0 | took 16 to 19 s each |
+| eight callers read the list behind those, on both stores | 62, 43 | 0.4 | no failure, and 166 ms at worst |
+| 100 readers of the stream ask for 10,000 events and never take them | 42 | 0.3 | another reader got ten pages, in 1.2 s at worst |
+
+After a move, a walk of the whole list gave the 900,000 right comments in order.
+
 ## What is weak
 
 - A mismatch in the comments' tables is reported as one in `posts`, whose buckets they share, so that old and new nodes can compare digests during an upgrade.

@@ -32,8 +32,6 @@ def main():
                 answers.append(c.post([old, checkin(2, next(ids))], EAST))
 
         c.save([old], EAST)
-        # A new cluster records its version within a few seconds, and stores no keys before that.
-        time.sleep(5)
         writers = [threading.Thread(target=write, daemon=True) for _ in range(WRITERS)]
         for writer in writers:
             writer.start()

@@ -43,12 +43,13 @@ That needs one content shard for each node of a team. Some costs do not fall wit
 
 ## The log's rate was too high
 
-A full run with that rate, 24 row machines and 12 log machines a side moved in 86 s, with a fetch of 35. But one load machine's ack p99 rose from about 50 ms to between 90 and 266 through the fetch, and fell back after it.
+A full run with that rate, 24 row machines and 12 log machines a side moved in 86 s, and half of the east's row machines had fetched after 43. But the ack p50 rose from between 20 and 30 ms to about 60 in the fetch, and the move's ack ratio was 1.93.
+The eastern log machines sent 85 to 110 MB/s. Most had about 0.9 of their 3 cores idle before the move, and 0.2 to 0.7 during the fetch. Their loops then waited for a core two to three times as long as they ran.
 My runs had half of the live events, so their log machines had more to spare.
 
 So the rate and the slices are those of 0.11.0 again. The rate rises from there by up to two fifths, in steps of half a second, only while half of the machine stays idle. Time that the host takes does not count as idle.
 It never falls below the old rate, since [a pace that followed the load](pace.md) once made the whole fetch wait for the busiest log node.
-At the least rate, a log machine of 3 cores sends 65 MB/s. By arithmetic the fetch then takes at least 53 s with 11 of them, 49 with 12 and 39 with 15, whatever the table above says. The rising rate has not run on separate machines.
+At the least rate, a log machine of 3 cores sends 65 MB/s. By arithmetic the fetch then takes at least 53 s with 11 of them, 49 with 12 and 39 with 15, whatever the table above says. I do not expect even that rate to keep a ratio of 1.25 on three cores, and a fourth should help more than a lower rate.
 
 ## Options that were not built
 

@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,16 @@ class OldIdentitiesTest {
     assertEquals(SAVED, outcome(EAST, further));
     assertEquals(DUPLICATE, outcome(EAST, further));
     assertEquals(DUPLICATE, outcome(EAST, sent.get(3)));
+  }
+
+  @Test
+  void anOldCommentIsStillKnownByItsIdentity() {
+    LongFunction<Event> commentAt =
+        time -> new Event(1000, 1, time, EventType.COMMENT, 5, 1, 0, new byte[] {'a'}, null);
+    assertEquals(SAVED, outcome(EAST, commentAt.apply(START)));
+    send(EAST, 4000);
+    assertEquals(DUPLICATE, outcome(EAST, commentAt.apply(START)));
+    assertEquals(CONFLICT, outcome(EAST, commentAt.apply(START + 9999)));
   }
 
   @Test

@@ -7,6 +7,7 @@ import feedshift.core.sizing.ListBudget;
 import feedshift.engine.RunBuilder;
 import feedshift.liststore.ListStore;
 import feedshift.liststore.Pages;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
 import feedshift.store.copies.ShardReplica;
@@ -85,7 +86,9 @@ class CompactionPauseTest {
     try (RunBuilder run = store.newRun(0, Pacer.NONE)) {
       RowWriter writer = new RowWriter().start(feed, new Markers(), run.table(FeedTables.HOME));
       for (int post = posts; post > 0; post--) {
-        writer.add(post, post, 1, 0, areRemovals);
+        // Such an entry takes about 13 bytes, packed or not.
+        long random = Bytes.mix(post) >>> 1;
+        writer.add((long) post << 15, random, 1, (int) random & 0xffffff, areRemovals);
       }
       writer.finish();
       store.append(run.finish(), new byte[] {1});

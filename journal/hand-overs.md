@@ -19,7 +19,7 @@ A full run has about 90, and one of them once [refused writes](bugs/hand-over-re
 **They help.** A machine that lost over 25% still lost about 30% ten seconds later, and nearly every write waits for every leader. Switching them off for slots of 12 s showed nothing, since the leaders had left those machines already.
 
 **But leaders gathered.** Half of all partitions were led from machines that led three. Each further one costs about as much as 3 points of stolen time at the peak, and 10 at twice the peak.
-So a follower now reports its node's crowding, at 5 points for each third of the node's groups that it would lead. The leader adds that to the follower's stolen time, picks the lowest, and stays unless it gains 10 points. That rule comes from this table, and has run only in the simulation.
+So a follower now reports its node's crowding, at 5 points for each third of the node's groups that it would lead. The leader adds that to the follower's stolen time, picks the lowest, and stays unless it gains 10 points. That rule comes from this table, and its gain was not measured. A full run with it refused no write before its planned faults, with about six hand-overs a minute.
 
 **The worst spell came from a hand-over that did not happen.** For 26 s, a side's ack p99 was 70 to 170 ms, because a machine that lost 45% of its cores went on leading. One of its followers was starved too.
 The other had been sound again for some time. But it had handed over itself just before, and so rested for 30 s, and then the trial's setting forbade hand-overs. A leader that leaves a starved host now takes no rest, since its stolen time already keeps the lead away while that matters.

@@ -50,7 +50,7 @@ These ran `bench --scale box --seed 7301 --starve all --baseline-s 25 --after-s 
 The real host was busy in the first old run. The unmeasured warm-up had 550 to 900 ms in both, nearly all of it outside the gateways' stages.
 
 The newer commit has many other changes, and it was not timed with one copy. So these runs do not give the spares' gain by itself. But the wait for the row was nearly all of the old tail, and no other change gives that call a second node in the baseline.
-**Loading took over two fifths longer.** Each list node applies twice the events, which is the likeliest cause. A run with `--list-copies 1` would tell. If it is so, a node could put its spares off while an import runs.
+**Loading took over two fifths longer.** Each list node applies twice the events, which is the likeliest cause. A run with `--list-copies 1` would tell. If it is so, a node could put its spares off while an import runs. [On separate machines](runs/the-write-path-at-full-scale.md), a second copy took a list node's workers from 0.95 cores to 1.5 at a lower rate.
 
 On real processes, killing each list node in turn, and one again through a move and a rollback, failed none of 3,984 reads. The slowest took 0.22 s on a crowded machine (`faults/stores/lost_list_node_fails_reads.py`).
 

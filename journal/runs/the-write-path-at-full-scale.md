@@ -30,7 +30,7 @@ Windows differ because each follows its own gateway's past rate. The Java client
 
 **A list node that trails made the log derive everything again.** Flow control goes by a shard's best copy, so with spare copies a slow node may trail by many seconds. It then asks for a range of its own, and the log derives all shards' changes for it.
 With up to three such nodes, the west's log derived 3 to 9 times the events that it took in. The log now answers with the cuts that it has cached for the others, and that cache holds 20 s of a load in place of 2.
-In the third load it still derived 2 to 4 times the events. Small cuts broke the chain of parts, which was mended afterwards and has not run here. Calls that time out also move to replicas that have no such cache.
+In the third load it still derived 2 to 4 times the events. Small cuts broke the chain of parts, which was mended only afterwards. Calls that time out also move to replicas that have no such cache.
 
 **The side with the slower stores sends less, which is why the sides differ.** Its own gateways count its lag up to the cut before the oldest unapplied one, which is about 1.75 times the lag. The other side's add only 250 ms. So the other side fills the slower stores, and ends first. The stores stay busy either way, and this cost under 10 s here.
 Besides, a gateway weighs each bulk write by some counters, and asked a trailing copy as often as the other. That added 100 to 300 ms to the slower side's mean request. It now asks the next copy at once, which came after this run.
@@ -53,6 +53,12 @@ Besides, a gateway weighs each bulk write by some counters, and asked a trailing
 | only leaders hash their identities, and a batch is sorted as plain numbers | Taken. In a loop on one core, a follower's event fell from 48 to 20 ns, and its sorting from 74 to 59. That is about 3% of the process |
 
 The goal of 180 s is 4.2M events a second. By these figures it needs over twice the log's cores, and hot sets that are faster than their one thread, which was 0.72 busy at 1.8M.
+
+### The full scale afterwards
+
+With all of these changes, twelve log and twenty list machines a side loaded the full history in **585 s,** once, where 0.11.0 took 730. I had guessed 450 to 550. The sides kept within an eighth of each other, and the rate fell from 1.5M events a second to 1.2M.
+**No machine was full, so the log's CPU is not the whole answer.** Log machines were 1.6 to 1.8 of three cores busy, and the busiest 2.5. List machines rose from 1.05 to 1.45 of four as the rate fell, so an event cost them two thirds more at the end.
+That build had no timings of stages. My guess is the window of 900 ms, which every stall of the slowest log or list machine fills. The larger window should be tried again at this scale.
 
 ## What an acknowledgement waits for
 

@@ -1,6 +1,6 @@
 # Coming back from a power cut, and losing a zone
 
-Current.
+Current. **Neither floor is met at full scale yet:** see [the last section](#at-full-scale).
 
 ## The problem
 
@@ -21,6 +21,8 @@ It killed all nodes, dropped their files from the page cache, and started them 5
 | the last read fails | **50.7** | **25.0, 33.1** |
 | events that the apps had yet to send again, 3 s later | 0 | 166,000, 216,000 |
 
+With all of the changes below, later runs gave 31.2, 31.8, 27.8 s. In the first two the log took 18 s to save its first write, and reads returned before the resent writes were all taken.
+
 The first run looked just like the one on separate machines. **We had blamed the sixteen small replays and the row nodes' cold code, and both were minor.** In the 24 s of those replays the row node built for 4 s.
 The rest was waiting for the log: one fetch of 2,200 events took 3.2 s. A replay's calls run on the log's background threads, which get a tenth of a busy core. After a start the cores are always busy, with the compiler, the apps' resent writes and the hot sets' own replay.
 
@@ -40,7 +42,7 @@ The rest was waiting for the log: one fetch of 2,200 events took 3.2 s. A replay
 
 | option | figures | why not |
 | --- | --- | --- |
-| An archive of classes | A node loads 9,000 classes. With an archive of them, the first write was saved after 13.4 s, against 15.6 and 20.2 | **It is the next gain,** since the start is now three fifths of the outage. But it holds only for one build of Java and one collector, so each machine must make its own 66 MB, in 11 s of CPU, in a folder that the node may write |
+| An archive of classes | A node loads 9,000 classes. With an archive of them, the first write was saved after 13.4 s, against 15.6 and 20.2 | It is the next gain on small machines, where the start is three fifths of the outage. But it holds only for one build of Java and one collector, so each machine must make its own 66 MB, in 11 s of CPU, in a folder that the node may write |
 | Only the quick compiler | the first write after 12.5 s, and the last failed read after 24.3 | The catch-up lost what the start gained, and the node would stay slow |
 | Saving more often than every 15 to 30 s, or all of a node's copies at once | not run | That already bounds the replay, which is mostly the outage's own backlog. Both would cost all the time, in merges or in bursts |
 | Holding the resent writes back until reads return | not run | They are at most half of that backlog. Reads returned before all were taken in two runs of four |
@@ -48,7 +50,7 @@ The rest was waiting for the log: one fetch of 2,200 events took 3.2 s. A replay
 
 ## A lost zone
 
-The failover was within its floor already. One run failed a write 15 s after the loss, [through a dead gateway](bugs/write-detours-through-a-dead-gateway.md).
+On one machine, the failover was within its floor already. One run failed a write 15 s after the loss, [through a dead gateway](bugs/write-detours-through-a-dead-gateway.md).
 
 `deploy` gives each further machine to the role that could carry the least. A zone's loss takes a third of the log and row nodes, but also a third of their work, which is mostly for their own replicas. All of a gateway's or a hub's work passes to the others.
 So those two roles now count without their largest zone. Of 42 machines of four cores, 10 become gateways where 8 did, and the list store has two fewer. `deploy` cannot know the traffic, so it prints what the rest is sized for.
@@ -67,6 +69,31 @@ Each row is one run of `bench --fraction 0.001 --rate-factor 6 --page-factor 8 -
 | the same | 1 | 808, in 12 s | 0.6 | 22.7 |
 | the same | 2 | 0 | **14.9** | 25.9 |
 | and the detour | 2 | 0 | 0.6 | 17.2 |
+| the same | 1 | 718, in 10 s | **41.0** | 45.9 |
+| the same | 2 | 0 | 0.6 | 18.5 |
 
 At this load there is little to replay, and about 14 s of each power cut go to starting eighteen Java processes on full cores. So these runs show less of the gain than the rig does.
 With one list copy, the local cluster's only list node holds every shard, so none can come first, and reads fail until the move ends.
+
+**The run with 41.0 and 45.9 s missed both floors.** Its cores were so overloaded that the median page of the west, which had no fault, took up to 0.8 s. The zone's loss failed calls only in its first seconds, but 76 writes failed when its nodes came back and took the lead again. That was not looked into further.
+
+## At full scale
+
+One run on separate machines had all of the data and the full rates, with 24 row and 12 log machines on each side. It lacked the detour's fix. **Reads failed until 47 s after the start, and writes until 32.**
+
+| seconds from the start | what |
+| --- | --- |
+| 1 to 5 | the processes have read the cluster file |
+| 7 | the first log groups have leaders |
+| 13.5 | control serves, the log is ready, and the row nodes begin |
+| 35 to 37, and 43 for seven of them | the row nodes are ready, after 10 to 14 replays of about 16M events in all |
+| 41 to 42 | all twelve gateways are ready, within a second of each other |
+| 47 | the last read fails. The hot sets then stayed cold, and the page p99 was 55 to 60 ms for the remaining 140 s |
+
+**The log is still the bound.** In three row nodes' catch-ups, fetching took 15 to 20 s, asking for earlier posts 5 to 6, and building only 2 to 4. The first fetch of one, for 300,000 events, took 6 s. Control changed its leader at 18 and at 24 s.
+Each node's replays end where its own copies were saved, and most are shorter than one chunk of a partition. So the nodes can share few scans, and the log may derive the same events up to 24 times. That is from reading, and was not counted.
+
+The next step is to have it derive them once. Either copies are saved at cuts that all nodes share, or a replay fetches whole chunks and each copy skips what it has. The move's relays could then share the work too. The next range should also be fetched during each build.
+
+**The lost zone failed calls in its first second, and again from 9 to 13 s:** 50 reads and 13 writes. The one late call that we found in the generators' logs had gone straight to a dead gateway.
+Each of the generator's connection pools finds out by itself that a gateway is down, while all share the figures by which they choose. So a pool may avoid a dead gateway until others' reads time out, and try it then. That is a guess, and the Java client was not tried.

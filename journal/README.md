@@ -226,6 +226,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [runs/box-runs-of-0.7.0](runs/box-runs-of-0.7.0.md) | three runs of 0.7.0 on one machine, beside 0.6.1 |
 | [runs/first-trial-of-the-hot-set](runs/first-trial-of-the-hot-set.md) | the first run of 0.7.0's design at full scale |
 | [runs-of-0.6.1](runs-of-0.6.1.md) | every run of 0.6.1 on one machine, beside 0.6.0 |
+| [runs/checks-of-0.12.0](runs/checks-of-0.12.0.md) | an independent test of 0.12.0 under faults, and of what 0.11.0 had left unchecked |
 | [runs/checks-of-0.11.0](runs/checks-of-0.11.0.md) | an independent test of 0.11.0 under faults, and of what 0.10.0 had left unchecked |
 | [runs/checks-of-0.10.0](runs/checks-of-0.10.0.md), [runs/second-check-of-0.10.0](runs/second-check-of-0.10.0.md) | two independent tests of 0.10.0's fixes, and what they did not reach |
 | [runs/cost-of-0.10.0](runs/cost-of-0.10.0.md), [runs/ci-of-0.10.0](runs/ci-of-0.10.0.md) | its runs on one machine beside 0.9.3, and its CI runs |

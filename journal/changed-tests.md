@@ -90,6 +90,7 @@ An independent check, by a model, read every change to an existing test, checker
 | --- | --- | --- |
 | the checker, on rivals | lifts its bar [while a side serves on old disks](bugs/chaos-forbids-a-rival-taken-on-old-disks.md) | as strict |
 | the checker, on refreshes | allows [a busy feed's 410](bugs/chaos-forbids-the-reload-of-a-busy-feed.md) | it allows one more answer, which the manual documents |
+| `LargeClusterTest`, the calls of a page | Its cluster file now turns the hot sets off. It still requires exactly eight gathers | Any bound for a page that misses a hot set. Feeds then have no tags, so such a page makes 16 gathers where it made 8, and no test pins that |
 | `bench`'s probes | count a late post without `Feedshift-Behind` apart | stricter |
 | `ArchiveScenariosTest` | replaces its count of local segments, as below | accepted |
 | `SlowClientsTest` | no longer passes over 503s for a timeout. [Its fake store was the cause](bugs/slow-clients-test-fails-on-a-starved-machine.md) | stricter |
@@ -421,3 +422,50 @@ Each follows a change of the product. None concerns a lost event or a wrong answ
 - The simulation no longer excuses the loss of a list node whose shards all have a spare.
 
 Random runs now have a reader of the stream, a watcher, mutes and blocks. So each seed plays another story than before, and a seed that once failed no longer repeats that failure.
+
+## Release 0.12.0
+
+A model that wrote none of them read the changes to existing tests and fault scripts between e0206a83 and e90347cd, and the rules of the history checker that a change could loosen. It judged by reading, and planted no bug. Cases that were only added are not listed.
+
+### Looser at first, and made strict again
+
+`RefreshCheck` excused a 410 on a refresh's later page after any hide in the cluster. Random runs hide posts all the time, so hardly any needless 410 would have shown. It now also requires that the feed may have lost a post.
+The stricter rule showed a needless 410 in the product, which aaf8ad03 removed.
+
+### Looser
+
+None concerns a lost event or a wrong answer.
+
+| test | change | what is no longer required |
+| --- | --- | --- |
+| `UpgradeIT` | It rolls from 0.11.0, where it rolled from 0.10.0 | That 0.10.0 upgrades node by node. It still rolls from 0.9.3, and [one outside run](runs/checks-of-0.12.0.md) rolled from 0.10.0 |
+| `RestartProofTest.aReplicaAsksAgainAfterARefusal` | The replica gets 2 s before its stop | That a refusal just before a stop is made good by that stop |
+| `DiskTurnsTest.stallsInARowPauseEveryNodesWritesButNoRead` | It has eleven stalls, where it had one | That one stalled write pauses the others. A new case requires that rare stalls do not |
+| `LargeClusterTest`, the calls of a page | Its cluster file now turns the hot sets off. It still requires exactly eight gathers | Any bound for a page that misses a hot set. Feeds then have no tags, so such a page makes 16 gathers where it made 8, and no test pins that |
+| `bench`'s probes | `Feedshift-Behind` is also excused while a side serves no read, and for 10 s after | That only a planned cut explains the header. The run finds such outages in its own measurements, and still reports their failed reads. A stale answer without the header is never excused |
+| `bench node`'s `PageReads`, and half of `RowPackingTest`'s seeds | An entry may come back with no tag | That stores keep tags. A wrong tag still fails |
+
+### Changed because the promise has changed
+
+| test | change | verdict |
+| --- | --- | --- |
+| `CleanStopTest`, now `RestartProofTest`, and `TwoOfThreeTest` | A reboot takes the place of a kill, which no longer stops a group | As strict. New cases put an old disk under a killed replica |
+| `RestartProofTest`, the start that the giver misses | That start now makes promises, and the old disk must be refused after it | As strict where it matters. A start that promises nothing need not spend the proof |
+| `ReplacedMachineTest` | The restart became a reboot, with every assertion. A further case has a crash, and leaves open whether the misled node is ready | As strict |
+| `ParticipantsTest`, the two long moves | They end 3 s sooner | As exact |
+| `ShadowTrafficCheckTest` | Shadow reads begin after a node's replay, and also go to a copy that is avoided | As exact. It now also requires that no digest is repeated |
+| `FlowControlTest`, the full list store | A hide passes too | As exact |
+| `ReplayPaceTest`, `ConfinementTest`, `ForecastTest`, `DeployPlannerTest`, `LogEntryVersionTest` and `ClusterVersionTest` | They expect other rates, sizes or versions | As exact |
+
+### As strict, or stricter
+
+- `PipelinedWritesTest` and `FoundFaultsTest` no longer allow a 503 at a change of leader, and check `saved`.
+- `OnlyLiveCopiesTest` keeps the row copies half a second longer, and requires that the replayed list copy was compared with them.
+- `RelaysTest` has the same bound on the log's bytes beside a slow node, and now a bound on the others' time.
+- `TrailingCopyTest`'s starved node also loses its calls for changes, so that its copy trails on every seed. The assertions are the same.
+- Five tests of a full list store have random ids, since ids that count up now pack too well to fill it. Their limits are the same.
+- Three expected failures became assertions, in `FlowControlTest`, `SlowCatchUpTest` and `RefillStepsTest`, with the same bodies.
+- `ArchitectureTest` lets `Acceptor` use sockets, as the class that it was split from does.
+- The checker's rules for a post's presence moved from `Claims` to `Visibility`, and judge the earlier types as before.
+
+Random runs now have comments and takedowns, so each seed plays another story than in 0.11.0.

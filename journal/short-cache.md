@@ -31,8 +31,9 @@ Where the gateways have no hot sets, the order is now the counters' blocks, the 
 | CPU-s of the disk readers in the same phases | 14.1, 15.6, 15.7 | 12.1, 12.6, 12.9 |
 | CPU-s of the network threads | 8.3, 10.7, 11.5 | 11.9, 10.8, 10.1 |
 | MB read for 24 s of live events | 664 | 670 |
+| p99 after the eviction, ms | 55 | 179 |
 
-So gathers read over a quarter less from the disk, for about the same CPU. The machine was overloaded, so the run says nothing about latency.
+So gathers read over a quarter less from the disk, for about the same CPU. Both miss the 30 ms, and the new order by more. But the two read one after the other on an overloaded machine, so I cannot say which is quicker. Neither node was killed.
 
 ## What is left
 

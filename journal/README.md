@@ -132,8 +132,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [takedowns](takedowns.md) | the post directory settles hides as it settles deletes, from a table that keeps any number of them cheap |
 | [closing-accounts](closing-accounts.md) | not built: why a `close` cannot lower other users' totals from the log alone, and what could |
 | [streams](streams.md) | a position in the stream is a session, and watchers of counters share ordinary reads |
-| [overload](overload.md) | budgets in bytes and time, and refusals that are paced |
+| [overload](overload.md) | budgets in bytes and time, refusals that are paced, and only the newest connections in a flood |
 | [flow-control](flow-control.md) | one price list for the stores' time |
+| [backlogs](backlogs.md) | a backlog starts with one cut and earns more, and a move gives way to it |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [hot-set](hot-set.md) | gateways hold the newest posts exactly, so most pages skip the gather |
 | [fewer-messages](fewer-messages.md) | calls are tied only while replicas stall, and why the log's leader is not asked alone |

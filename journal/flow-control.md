@@ -1,5 +1,7 @@
 # One flow control
 
+Current, but a partition's backlog now also has [a slow start](backlogs.md).
+
 ## Why it was replaced
 
 The first design, which is described at the end, had grown to 2,049 lines and 86 constants, and caused most of the README's known issues. It probed for prices,

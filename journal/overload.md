@@ -46,3 +46,33 @@ under 200 ms, and all writes. The rate was back within two seconds of the load's
 
 We chose pacing. Only a client that ignores `Retry-After` or leaves no pause waits for its refusal. What is still lost goes to the
 remaining refusals and to the first seconds, in which thousands of connections open. We did not profile further.
+
+## Clients that give up (0.12.0)
+
+A stress test saw 85 to 94% of reads fail at ten times the load, so I measured again. A gateway had one core, the other nodes two, and an open-loop generator the last. Pages had 25 KB.
+The host took up to 40% of the cores, so the best rate moved between 1,400 and 2,400 pages a second from minute to minute, and the shares are rough. Each cell is one run of 10 to 12 s.
+
+| offered | release | pages a second | p99 of those, worst second | afterwards |
+| --- | --- | --- | --- | --- |
+| 30,000 a second on 3,000 connections | 0.11.0 | 2,255 | 9.7 s, and rising | a write on a new connection took 10 s |
+| | this one | 1,596, between best rates of 1,397 and 1,555 | 1.3 s, and 0.6 once connected | writes took 1 s at most |
+| 15,000 a second on 12,000 connections | 0.11.0 | 1,592 | 10.7 s | still 7 s late after 4 s |
+| | this one | 1,282, and 1,560 once connected | 2.2 s, and 0.6 once connected | well after 1 s |
+| the same or more, and clients hang up after 1 s | 0.11.0 | 981, and about 570 after the first 3 s | 3.3 s | well after 1 s |
+| | a first version, which paused accepting | **130, and none after the first 2 s** | | well after 3 s |
+| | this one | 1,239, between best rates of 1,195 and 1,399 | 1.9 s | well after 1 s. 61 of 165 writes on new connections were reset |
+| clients hang up after 2 s | this one | **700,** between best rates of 1,399 and 1,627 | 2.8 s | |
+| 3,000 connections, and ten times the writes | 0.11.0 | 1,612, after a best rate of 832 | 7.8 s | the slowest write took 6.1 s |
+| | this one | 911, after a best rate of 1,225 | 1.8 s | the slowest write took 0.6 s |
+
+So 0.11.0 kept its rate while clients waited, but only because it hardly accepted them. Netty takes 16 connections in each round of a loop, and a full loop makes three rounds a second. It now takes 256, and pays for that in a flood's first seconds.
+
+Clients that hang up are the hard case. A new connection costs about a third of a page, and holding its refusal only makes the client open another. My first version paused accepting for each hang-up.
+That served nothing: the system's queue of 4,096 connections is first in, first out, so every one that came out had been given up. `Acceptor` now leaves that queue alone while reads wait, empties it at once, and keeps the newest 256.
+A shorter queue would do the same without code, but it would drop the connections of an ordinary burst, and Java cannot change its length later.
+
+Three smaller changes were not measured alone. A read whose client has hung up is not served in an overload. Held refusals all leave once the overload ends. And a gateway that is short of processor time also holds the refusals of clients that do pause, since ten times its capacity in those would take all of it.
+
+### What a 503 says
+
+Reads that wait for a dead shard fill the slots just as an overload does, so the others were told `too many reads are in flight`. A refusal now gives the reason why the gateway is not ready, or else what last kept a read in its slot. Control's word on a shard with no live copy, such as a full disk, is added to every read's 503.

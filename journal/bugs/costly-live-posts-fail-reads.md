@@ -33,4 +33,4 @@ That script does not read in the east.
 ## Test
 
 `postsForManyFollowersCountTowardThePeakByTheirCost` and `aBurstOfCostlyLivePostsGivesTheStoresLessThanTwoSecondsOfWork` in `WriteFlowTest` each fail without their part of the fix. The script is `faults/overload/costly_live_posts_fail_reads.py`.
-`FlowControlTest.aBacklogOfFewCostlyPostsKeepsASideAsFreshAsTheSameWorkInCheapOnes` shows what is left, and is expected to fail. In its model of the stores, 400 posts of 10 ms each put the east 4 s behind, while the same work in 100,000 cheap posts keeps it within 2 s.
+`FlowControlTest.aBacklogOfFewCostlyPostsKeepsASideAsFreshAsTheSameWorkInCheapOnes` showed what was left, until [a backlog got a slow start](../backlogs.md) in 0.12.0. In its model of the stores, 400 posts of 10 ms each had put the east 4 s behind, while the same work in 100,000 cheap posts keeps it within 2 s.

@@ -27,8 +27,8 @@ In one run of the script, with 853,050 posts and two cores for each side, the ca
 ## What is left
 
 - Two reads of that run timed out after 2 s, 19 s apart, so the script still fails. Their cause was not traced.
-- A carried event that the survivor had saved too loses its offset. No later note of its partition is then proven, and the rest enters in one cut. The attempt below kept such events as twins.
-- So do events that no note covers: those of a partition under an earlier release, or saved after control was lost.
+- Until [0.12.0](../backlogs.md), a carried event that the survivor had saved too lost its offset. No later note of its partition was then proven, and the rest entered in one cut.
+- Events that no note covers still do: those of a partition under an earlier release, or saved after control was lost.
 - A refilled log replica that is frozen delays the steps by 5 s. No read fails meanwhile, as `RefillStepsTest` shows. The wait stays, since that replica may have the only notes.
 
 ## Earlier attempts
@@ -61,6 +61,6 @@ Applying it in hidden parts would not do either: each later cut of the survivor 
 
 ## Test
 
-`RefillStepsTest` fails without the fix. Its case for events that both sides saved is expected to fail.
+`RefillStepsTest` fails without the fix.
 
 `faults/refill/refill_stalls_the_survivor.py` fails. It had begun to pass once [a surge in a partition was slowed](heavy-live-writes-in-a-partition-fail-reads-abroad.md), since the west then took only 116,000 posts. It now writes for 60 s and not 40, to 200 followers and not 50.

@@ -44,7 +44,7 @@ That version also started again from one cut after any slow step. On saturated c
 
 ## The catch-up's speed
 
-The [last run at full scale](runs/full-run-of-0.9.0.md) needed 13.7 s in mid-move, with log machines 90% busy. The mirror has six entries of 768 events under way, so its rate is 4,608 events for each commit's time.
+The [last run at full scale](runs/full-run-of-0.9.0.md) needed 13.7 s in mid-move, with log machines 90% busy. The mirror had six entries of 768 events under way, so its rate was 4,608 events for each commit's time.
 At that run's median acknowledgement of 60 to 130 ms, this gives 35,000 to 77,000 a second, and a partition needs about 100,000. So a move now drops to a quarter of its usual pace on the log for the catch-up, and for a quarter of the partition's length at most. That is reasoned, and its gain has not been measured alone.
 
 The trial below had one log partition, the row store, and both sides on eight shared cores. Each side took 780,000 events in a partition, which is what one partition gets in a minute at the peak, and then the peak's 13,600 a second.
@@ -60,6 +60,13 @@ Each figure is one catch-up. The usual acknowledgement had a median of 4 to 6 ms
 | 6, 256, at most 130,000 events a second | yes | 15.3 | 21 | 69 |
 
 Entries commit in bunches, and the leader then judged six new ones in a row. Reading the sockets between them takes a third off the acknowledgements, at about the same speed. Smaller or fewer entries only cost speed.
+
+### At full scale, with no move
+
+A later run, with none of these changes and no move, again needed 13.7 s. So the move was not the main cause, and my guess above was wrong in that.
+The west's samples show that nothing was full. Row nodes kept half a core of workers busy. Log machines used 2 of 3 cores on average, and their loops half a core together.
+By the bytes that arrived, each partition mirrored about 80,000 events a second, and all at the same pace. That is six entries for each 60 ms, and the worst log machine was losing 1.2 cores to its host.
+So the slowest partition's entries in flight probably set the rate, and a backlog now has twelve. The lead over the visible cut still holds the quick partitions back. This has not been timed on separate machines.
 
 ## What is left
 

@@ -44,6 +44,8 @@ The highest lag from the turn on fell from 3.5 s to 1.3 and 1.6 s. The import to
 **Still open:** the first of those two runs failed all the same, with 6.7 s. Long before the turn, the west's row nodes stood still for over 4 s with little to apply. The second run had its data in memory, and passed with 2.3 s.
 Other clusters shared the disk, which may be the cause, but one run does not show that. The script's control has not been run.
 
+It failed once more while 0.12.0 was made, on a busy machine: a post showed after 4.9 s, and one call failed. The same build then ran beside 0.11.0 for a comparison, and both passed, with 1.7 and 2.0 s. That does not explain the failure.
+
 ## Test
 
 `WriteFlowTest.postsForManyFollowersAndFollowsOfManyPostsGoSlowerFromTheStart`, `FlowControlTest.anImportThatTurnsFourTimesDearerThanItsWeightSaysKeepsBothSidesFresh`, and `faults/overload/import_that_turns_dear_delays_others.py`.

@@ -108,6 +108,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [packed-changes](packed-changes.md) | changes are summed and packed |
 | [relays](relays.md) | a long replay has one circle. Until 0.11.0 its relays kept in step |
 | [idle-move](idle-move.md) | a move runs on idle threads and a part of the cores, and spaces its transfers by a shared clock |
+| [even-load](even-load.md) | on a shared machine, all of a move's threads keep to one part of the cores, and its writes pause only while the disk keeps stalling |
 | [pace](pace.md) | until 0.10.0: each node paced a move by its own processors. Until 0.8.0 it also went by its disk's and the requests' latency |
 | [power-cut](power-cut.md) | row copies that reads wait for catch up at full priority, and `deploy` leaves room for a lost zone |
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
@@ -136,8 +137,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [takedowns](takedowns.md) | the post directory settles hides as it settles deletes, from a table that keeps any number of them cheap |
 | [closing-accounts](closing-accounts.md) | not built: why a `close` cannot lower other users' totals from the log alone, and what could |
 | [streams](streams.md) | a position in the stream is a session, and watchers of counters share ordinary reads |
-| [overload](overload.md) | budgets in bytes and time, and refusals that are paced |
+| [overload](overload.md) | budgets in bytes and time, refusals that are paced, and only the newest connections in a flood |
 | [flow-control](flow-control.md) | one price list for the stores' time |
+| [backlogs](backlogs.md) | a backlog starts with one cut and earns more, and a move gives way to it |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [hot-set](hot-set.md) | gateways hold the newest posts exactly, so most pages skip the gather |
 | [fewer-messages](fewer-messages.md) | calls are tied only while replicas stall, and why the log's leader is not asked alone |

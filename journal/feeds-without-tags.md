@@ -39,7 +39,7 @@ A tag saves a page one round trip, but only if the page gathers a post and lacks
 | without: turned off, over 24 for reads, or behind hubs | Every page takes a third trip, with half as many calls again. That was 3.5 ms [by the first estimate](standalone-entries.md), and I did not time it | tags |
 
 So both forms stay, and a store node chooses by the cluster file. A tag is only a hint that digests leave out, so copies of both forms can be compared, and no setting can make an answer wrong.
-Pages still take the third trip while a set fills after a start, and after an operator has turned the sets off. `bench peers` reads its pages straight from a row node, so those take it too.
+In the simulation, such a page of eight content shards made 16 gather calls in place of 8. Pages still take the third trip while a set fills after a start, and after an operator has turned the sets off. `bench peers` reads its pages straight from a row node, so those take it too.
 
 ## The build
 
@@ -72,6 +72,8 @@ In one run of `bench node --only list --fraction 0.15 --share 1` beside 0.11.0, 
 A store with a fixed budget cannot refuse that in time. A row store only writes a larger file.
 
 A follow now takes about 46 bytes there, and an entry 14 besides its links' heads. Half of a follow's bytes are its row's head and index slot, since a followee has only two followers in a shard. That is the next thing to cut.
+
+Of the fault scripts that fill a list store, `deletes_kill_list_nodes` failed once: the status said for a moment that a serving copy had stalled, though no read failed or took over 0.1 s. A second run, made to see which shard that was, passed. I have not found the cause.
 
 ## Options that lost
 

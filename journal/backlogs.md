@@ -61,6 +61,9 @@ Each figure is one catch-up. The usual acknowledgement had a median of 4 to 6 ms
 
 Entries commit in bunches, and the leader then judged six new ones in a row. Reading the sockets between them takes a third off the acknowledgements, at about the same speed. Smaller or fewer entries only cost speed.
 
+Two runs of `bench --faults partition` had one log partition and eight cores. At 27,000 events a second the cores were full before the fault, with an ack p99 of 2.4 s. An earlier form of the slow start then needed about 14 s, and reads failed.
+At 5,400 a second, a fifth of a partition's peak, the catch-up took 2.7 s with no failed call. `costly_live_posts_fail_reads` and `refill_stalls_the_survivor` each passed their one run. Both had passed at times before, so they stay open.
+
 ### At full scale, with no move
 
 A later run, with none of these changes and no move, again needed 13.7 s. So the move was not the main cause, and my guess above was wrong in that.

@@ -73,6 +73,11 @@ A shorter queue would do the same without code, but it would drop the connection
 
 Three smaller changes were not measured alone. A read whose client has hung up is not served in an overload. Held refusals all leave once the overload ends. And a gateway that is short of processor time also holds the refusals of clients that do pause, since ten times its capacity in those would take all of it.
 
+### With `bench`, it still misses
+
+One run of `bench --faults overload` had both sides and the load on eight shared cores, with 5,400 events a second, each in its own request. It served **42%** of its best 772 pages a second, with a p99 of 1.8 s. No read failed after the flood's end, and no answer was wrong.
+Writes suffered most: 5,037 tries failed, and one write took 21 s. They began to fail while the best rate was being found, before any read was shed. So a full gateway's long rounds starve writers that have few connections, and their repeats then take time from the reads. That is a guess, and it was not traced. Release 0.11.0 was not run this way.
+
 ### What a 503 says
 
 Reads that wait for a dead shard fill the slots just as an overload does, so the others were told `too many reads are in flight`. A refusal now gives the reason why the gateway is not ready, or else what last kept a read in its slot. Control's word on a shard with no live copy, such as a full disk, is added to every read's 503.

@@ -40,6 +40,8 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [old-identities](old-identities.md) | filters only for recent identities, and the rest filed by event time |
 | [archive](archive.md) | each replica archives its own segments, and only its own threads wait |
 | [acks](acks.md) | appends are pipelined, and a leader on a starved machine hands over |
+| [hand-overs](hand-overs.md) | leaving starved hosts helps, but leaders must not gather, and a slow successor is not awaited |
+| [repeated-appends](repeated-appends.md) | a key in the entry lets a new leader count what a lost answer had saved |
 | [syncs-beside-the-leader](syncs-beside-the-leader.md) | a leader syncs on another thread, and a commit still waits for its disk |
 | [transfers](transfers.md) | large answers are judged by their progress, and the mirror sizes its window |
 | [erasure](erasure.md) | texts are erased in place, in passes that read everything, and archive objects keep their keys |
@@ -94,6 +96,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [post-directory](post-directory.md) | until 0.2.0: a feed entry was four bytes, which indexed a directory on every store node |
 | [list-store](list-store.md) | chains of unchanging blocks, with no folding |
 | [row-bytes](row-bytes.md) | row files pack feeds, follows and posts, and what keeps a copy above 40 GB |
+| [feeds-without-tags](feeds-without-tags.md) | lean chunks in both stores, and a cheaper build of feeds |
 | [scratch-in-the-cache](scratch-in-the-cache.md) | a build's sorted runs borrow the memory of the cache, which is empty until the build ends |
 | [move-disk](move-disk.md) | direct I/O, scratch that is freed as it is read, and a measured peak |
 | [list-budget](list-budget.md) | one pool of pages outside the heap, and refusal by live bytes |
@@ -103,9 +106,10 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
 | [replay-or-ship](replay-or-ship.md) | a move replays on each replica. A repair copies a sibling's files, and shares that sibling's vote |
 | [packed-changes](packed-changes.md) | changes are summed and packed |
-| [relays](relays.md) | relays keep in step, and a long replay has one circle |
+| [relays](relays.md) | a long replay has one circle. Until 0.11.0 its relays kept in step |
 | [idle-move](idle-move.md) | a move runs on idle threads and a part of the cores, and spaces its transfers by a shared clock |
 | [pace](pace.md) | until 0.10.0: each node paced a move by its own processors. Until 0.8.0 it also went by its disk's and the requests' latency |
+| [power-cut](power-cut.md) | row copies that reads wait for catch up at full priority, and `deploy` leaves room for a lost zone |
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
 | [row-cache](row-cache.md) | until 0.2.0: whole segments were cached on the heap |
@@ -115,7 +119,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [optional-views](optional-views.md) | a view is a separate store beside each copy |
 | [move-without-idle-cores](move-without-idle-cores.md) | where the full move's 200 s went, and six changes |
 | [relays-derive](relays-derive.md) | relays derive changes for a busy log |
-| [the-log-sends-bytes](the-log-sends-bytes.md) | relays always derive, each chunk has a substitute relay, and counters are not summed |
+| [the-log-sends-bytes](the-log-sends-bytes.md) | relays always derive, and counters are not summed. In 0.11.0 each chunk had a substitute relay |
+| [relays-that-nobody-waits-for](relays-that-nobody-waits-for.md) | a slow row node passes its relaying on, and the others keep its parts on their disks |
+| [a-fetch-without-idle-cores](a-fetch-without-idle-cores.md) | the log's rate, headers sorted beside the fetch, and how a move's time falls with more row machines |
 | [one-core-machines](one-core-machines.md) | what did not fit one core and 4 GiB |
 | [list-overflow](list-overflow.md) | a full list store overflows onto its disk |
 | [keyed-views](keyed-views.md) | views are keyed with a secret, and rebuilt while they serve |
@@ -126,6 +132,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | entry | decision |
 | --- | --- |
 | [mutes-and-blocks](mutes-and-blocks.md) | the fan-out takes a mute for an unfollow, and a filter in every shard spares other viewers a call |
+| [comments](comments.md) | a comment is stored as a post is, and a post's list lies in a row that SHA-256 names |
+| [takedowns](takedowns.md) | the post directory settles hides as it settles deletes, from a table that keeps any number of them cheap |
+| [closing-accounts](closing-accounts.md) | not built: why a `close` cannot lower other users' totals from the log alone, and what could |
 | [streams](streams.md) | a position in the stream is a session, and watchers of counters share ordinary reads |
 | [overload](overload.md) | budgets in bytes and time, and refusals that are paced |
 | [flow-control](flow-control.md) | one price list for the stores' time |
@@ -150,6 +159,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [compiler-stalls](compiler-stalls.md) | escape analysis is off on store nodes |
 | [spare-list-copies](spare-list-copies.md) | list nodes keep copies of each other's shards while they have room |
 | [stand-ins](stand-ins.md) | a verified row copy answers for a slow list node until its cutover |
+| [short-cache](short-cache.md) | what a row node keeps first where every page gathers |
 | [gathers-on-all-cores](gathers-on-all-cores.md) | one gateway's gathers can use all of a row node's cores, and a small node leaves Java its room |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |
 | [upgrades](upgrades.md) | records carry their lengths, so that neighbouring releases work together |
@@ -203,6 +213,8 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [runs/five-hundred-machines](runs/five-hundred-machines.md) | three fifths of the full scale on one-core machines, and why its pages, writes and move missed |
 | [runs/faults-of-0.9.0](runs/faults-of-0.9.0.md) | fault runs on the way to 0.9.0 |
 | [runs/relays-derive-beside-0.8.0](runs/relays-derive-beside-0.8.0.md) | new row nodes beside 0.8.0's |
+| [runs/what-holds-the-fetch](runs/what-holds-the-fetch.md) | six moves on 6, 12 and 24 row machines a side, some with starved ones |
+| [runs/the-write-path-at-full-scale](runs/the-write-path-at-full-scale.md) | what holds a load, an acknowledgement, and twice the peak |
 | [runs/what-a-log-machine-spends](runs/what-a-log-machine-spends.md) | what syncs, packets and merges cost a log machine |
 | [runs/the-stall-after-an-eviction](runs/the-stall-after-an-eviction.md) | two wrong guesses, and what load machines add |
 | [runs/full-run-of-0.8.0](runs/full-run-of-0.8.0.md) | 0.8.0 at full scale, with a partition and a repair |

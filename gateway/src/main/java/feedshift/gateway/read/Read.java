@@ -8,6 +8,7 @@ import feedshift.gateway.node.Exchange;
 import feedshift.gateway.node.Freshness;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.node.Session;
+import feedshift.gateway.query.Included;
 import feedshift.gateway.query.Query;
 import feedshift.gateway.read.ReadTimes.Stage;
 import feedshift.gateway.routing.HedgedCall;
@@ -42,7 +43,7 @@ public final class Read {
 
   final ReadContext reads;
   final Query query;
-  final boolean readsLikes;
+  final Included included;
   final long viewer;
   final Session session;
   final ReadTimes times;
@@ -64,13 +65,13 @@ public final class Read {
       ReadContext reads,
       Exchange exchange,
       Query query,
-      boolean readsLikes,
+      Included included,
       long viewer,
       boolean isEager) {
     this.reads = reads;
     this.exchange = exchange;
     this.query = query;
-    this.readsLikes = readsLikes;
+    this.included = included;
     this.viewer = viewer;
     this.isEager = isEager;
     session = exchange.session();
@@ -81,7 +82,8 @@ public final class Read {
             query.slots(),
             requestBytes(),
             isEager || query.isHeavy(),
-            () -> refuse("reads", "too many reads are in flight"));
+            exchange.request().isAbandoned(),
+            () -> refuse("reads", reads.whyFull()));
   }
 
   void start() {
@@ -162,6 +164,7 @@ public final class Read {
             + " ("
             + refusal.reason().name().toLowerCase(Locale.ROOT)
             + ")";
+    reads.noteObstacle(obstacle);
     if (HedgedCall.isOutage(refusal)) {
       exchange.noteOutage();
       fail(obstacle);
@@ -272,26 +275,33 @@ public final class Read {
   }
 
   private void timeOut() {
-
+    if (isAdmitted()) {
+      reads.noteObstacle(obstacle);
+    }
     fail(obstacle);
   }
 
   private void refuse(String limit, String detail) {
     reads.node.metrics().overLimit.labelValues(limit).inc();
-
-    if (!isEager) {
+    boolean isHeld =
+        (isEager || reads.isShortOfCpu()) && !exchange.request().isAbandoned().getAsBoolean();
+    if (!isHeld) {
       fail(detail);
     } else if (!over) {
       end(
           unavailable(detail),
-          response -> reads.admission.refusals.send(requestBytes(), () -> exchange.send(response)));
+          response ->
+              reads.admission.refusals.send(
+                  requestBytes(), isEager, () -> exchange.send(response)));
     }
   }
 
   /** It names the session if that is what the read lacks, so a client can try the other side. */
   private Response unavailable(String detail) {
     boolean isSessions = isSessionsObstacle && detail.equals(obstacle);
-    return new Problem(503, detail, -1, isSessions ? Session.HEADER : null).toResponse();
+    Problem problem = new Problem(503, detail, -1, isSessions ? Session.HEADER : null);
+    String fault = reads.node.storeFault();
+    return exchange.withRemedy(fault == null ? problem : problem.followedBy(fault)).toResponse();
   }
 
   private int requestBytes() {

@@ -74,7 +74,8 @@ export interface Entry {
 }
 
 /** A comment with its current text. It can stand wherever a {@link PostId} is wanted. */
-export interface Comment extends Pick<Entry, "id" | "author" | "time" | "likers" | "liked" | "comments"> {
+export interface Comment
+  extends Pick<Entry, "id" | "author" | "time" | "likers" | "liked" | "comments"> {
   text: string;
   /** What it is about. That post's own list leaves this out. */
   post?: { author: string; id: string };

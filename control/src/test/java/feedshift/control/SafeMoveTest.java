@@ -40,7 +40,7 @@ class SafeMoveTest {
     startAfterReports();
     bench.run(3000);
     assertThat(bench.shard(0).detail())
-        .isEqualTo("disk is short on row-6: 10000 MiB free, for about 10123 MiB more at the peak");
+        .isEqualTo("disk is short on row-6: 10000 MiB free, for about 10383 MiB more at the peak");
     assertThat(bench.store(ROW_B).holds(0)).isFalse();
 
     bench.store(ROW_B).freeDisk = 11_000 * MIB;

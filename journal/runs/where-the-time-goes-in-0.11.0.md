@@ -9,7 +9,7 @@
 
 ## The method
 
-It was one run of `bench --scale full --seed 6093317 --baseline-s 60 --after-s 40` at 43aa6133, whose product code is that of 0.11.0. [Its last line](../../results/full.json) has `wrong` 0, and **22 refused writes.**
+It was one run of `bench --scale full --seed 6093317 --baseline-s 60 --after-s 40` at 43aa6133, whose product code is that of 0.11.0. [Its last line](full-0.11.0.json) has `wrong` 0, and **22 refused writes.**
 The machines were as in 0.10.0's run, but each side had 20 list nodes in place of 10, so that two list copies fit. That makes 454 cores. `--content-shards 5` kept the row nodes' shards as they were, where `deploy` would have chosen eight.
 This was the only start, and it used 228 core-hours. The hosts differed: bare pages were quicker than in that run, and the east's row machines lost three times as much. So small differences between the two runs say nothing about the code.
 

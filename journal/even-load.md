@@ -2,6 +2,8 @@
 
 Current. It changes the pauses, the two parts of the cores and the rates of [idle-move](idle-move.md). [Every run](runs/box-runs-of-0.12.0.md) has a page of its own.
 
+The move now takes 49 to 58 s, and 69 to 79 until the third copy. The ack ratio was 1.07, 1.14 and 1.38, so the worst run still misses its floor.
+
 ## The problem
 
 At `box`, release 0.11.0's builds used 3.4 of their 10 cores, and nobody knew why. The move took 59 s and the third copy 35 more, and the ack ratio was 1.22 to 1.43.
@@ -47,7 +49,7 @@ Artificial loads took turns every second beside the baseline, for eight seconds 
 **The number of busy cores matters most, even if their threads have the lowest priority.** The request threads waited no longer for a core, but needed 15% more CPU. I suppose that two virtual cores share one real one, which the guest cannot see.
 Real moves agree: about 10.3 ms at 18 busy cores, 11.5 at 21 and 13 at 24.
 
-That gives the limit. A ratio of 1.25 allows about 7.5 more cores, and a move takes about 400 CPU-s. So **it needs about 53 s at a perfectly even load, and the goal of 40 s needs a quarter less work.** No overlap of stages can give that.
+That gives the limit. A ratio of 1.25 allows about 7.5 more cores, and a move takes about 400 CPU-s. So **it needs about 50 s at an even load, and the goal of 40 s needs a fifth to a quarter less work.** No overlap of stages can give that.
 
 ## The changes
 
@@ -79,5 +81,5 @@ That gives the limit. A ratio of 1.25 allows about 7.5 more cores, and a move ta
 ## What is left
 
 - **The slow spell.** It came in about half of the runs, after 8 to 13 GB. The pauses shorten it, but its first stalls reach the log. Only smaller files can avoid it.
-- **The seconds in which the copies turn live** still have a p99 of 15 to 23 ms in most runs. Six JVMs compile, flush, fill caches and digest at once.
+- **The third copy** slows acknowledgements more than the move does, so its rate is probably too high.
 - **Compiling takes about 100 CPU-s,** a quarter of the move, and all row nodes compile the same code.

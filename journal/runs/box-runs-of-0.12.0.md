@@ -2,6 +2,33 @@
 
 These are the runs behind [even-load](../even-load.md). Each series had one 32-core AMD EPYC virtual machine to itself. None had a wrong answer.
 
+## The result
+
+Release 0.9.3 (6846099f) and fa9bc75e took turns, with the same generator and `--seed 120417 --baseline-s 25 --after-s 5 --keep-list`. Each run had a new cluster and the final check, and no call failed.
+The candidate has all of 0.12.0's changes until then, so this is not the gain of one entry.
+
+| code | move, s | whole, s | ack p99, ms: baseline, move | ack ratio: move, whole, worst 10 s | page p99, worst 10 s | stolen CPU-s | load, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.9.3 | 74.5 | 74.5 | 10.1, 28.2 | 2.79, 2.79, 3.75 | 9.0 | 138 | 76 |
+| new | 51.3 | 74.7 | 9.2, 10.5 | 1.14, **1.35**, 1.70 | 9.4 | 3 | 74 |
+| 0.9.3 | 78.8 | 78.8 | 9.8, 30.5 | 3.11, 3.11, 4.13 | 9.3 | 8 | 65 |
+| new | 58.1 | 79.0 | 9.2, 12.7 | **1.38**, **1.43**, **3.61** | 10.3 | 11 | 77 |
+| 0.9.3 | 78.8 | 78.8 | 10.6, 27.9 | 2.64, 2.64, 3.22 | 8.6 | 4 | 55 |
+| new | 49.3 | 68.8 | 10.2, 10.9 | 1.07, 1.12, 1.25 | 9.3 | 3 | 78 |
+| new, `--shape app` | 57.6 | 80.2 | 9.6, 12.3 | **1.28**, **1.47**, 1.83 | 20.6 | 18 | 82 |
+
+- The second run missed its ratio by seven seconds near the end of its builds, one of them at 60 ms. That is where the disk's slow spell usually comes.
+- **The third copy is now the worst stage,** at 12 to 19 ms a second in three runs of four. Its rate of 70% is probably too high. `whole_s` has 5 s to spare in the worst run, so 55% should be tried.
+- The seconds in which the copies turn live no longer stand out.
+- **The time left is now too high in the first half** of a move here, by up to 1.8 times, and right within 5 s in the last three tenths. The old rates were too low by about as much. The model counts six row nodes on the machine where four build, which should be mended next.
+
+| true time left in the first run, s | 46 | 41 | 36 | 31 | 26 | 20 | 15 | 10 | 5 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| shown, s | 69 | 52 | 49 | 52 | 42 | 29 | 20 | 10 | 6 |
+| shown progress, at each tenth | 0.06 | 0.14 | 0.22 | 0.30 | 0.37 | 0.46 | 0.56 | 0.70 | 0.84 |
+
+The shapes `stars` and `social` and the recorded trace were not run.
+
 ## Trials
 
 They had a baseline of 10 to 20 s, no `finish` and no final check, and a script sampled all threads each second. A *warm* run followed a rollback on the cluster of the line above, with new row processes.

@@ -212,6 +212,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [figures-of-0.4.0](figures-of-0.4.0.md) | its figures at full scale |
 | [runs/full-run-of-0.9.0](runs/full-run-of-0.9.0.md) | 0.9.0 at full scale, with a partition and an emptied log node |
 | [runs/box-runs-of-0.9.0](runs/box-runs-of-0.9.0.md) | its runs on one machine, where the move is slower than 0.8.0's |
+| [runs/box-runs-of-0.12.0](runs/box-runs-of-0.12.0.md) | the moves on one machine on the way to 0.12.0, also with no throttle, a dead node and starved ones |
 | [runs/five-hundred-machines](runs/five-hundred-machines.md) | three fifths of the full scale on one-core machines, and why its pages, writes and move missed |
 | [runs/faults-of-0.9.0](runs/faults-of-0.9.0.md) | fault runs on the way to 0.9.0 |
 | [runs/relays-derive-beside-0.8.0](runs/relays-derive-beside-0.8.0.md) | new row nodes beside 0.8.0's |

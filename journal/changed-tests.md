@@ -469,3 +469,5 @@ None concerns a lost event or a wrong answer.
 - The checker's rules for a post's presence moved from `Claims` to `Visibility`, and judge the earlier types as before.
 
 Random runs now have comments and takedowns, so each seed plays another story than in 0.11.0.
+
+One change came after this reading, and had no second reader. `SafeMoveTest` expects a peak of 10,383 MiB in place of 10,123, since a row copy now counts 0.8 of a list copy's bytes in place of 0.78.

@@ -10,6 +10,7 @@
 | the modules | `SafeMoveTest` had an old figure, and was mended. `BackgroundPriorityTest` timed out when I ran it at the lowest priority beside the system tests, and passed at the usual one |
 | the 62 fault scripts | **59 passed and three failed,** in 19 minutes |
 | the short `chaos` run | It passed, in 89 s |
+| the simulation again | None of its 1,155 tests failed |
 
 ## The three scripts
 

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.consensus.model.RestartModel.Limits;
 import feedshift.consensus.model.RestartModel.Outcome;
 import feedshift.consensus.model.RestartModel.Rule;
+import feedshift.simhost.KnownIssue;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** journal/crash-beside-a-dead-machine.md has the results of larger searches. */
 class RestartModelTest {
@@ -30,6 +32,17 @@ class RestartModelTest {
 
     assertThat(outcome.steps()).isEmpty();
     assertThat(outcome.states()).isGreaterThan(100_000);
+  }
+
+  /** An open bug: the first computer's memory cannot know what the node promised on the second. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
+  void aNodeThatReturnsFromAnotherComputerWithAnOldDiskLosesNoCommit() {
+    Outcome outcome =
+        new RestartModel(Rule.MARK_AND_RECEIPT, new Limits(2, 2, 2, true, true))
+            .find(world -> world.hasLostACommit);
+
+    KnownIssue.unless(outcome.steps().isEmpty(), "it pairs up with the replaced machine");
   }
 
   @ParameterizedTest

@@ -35,6 +35,11 @@
         <configuration>
           <forkCount>0.35C</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -XX:MaxRAMPercentage=12</argLine>
+          <!-- Only tests that ask for it run side by side, on one thread for every eight cores. -->
+          <systemPropertyVariables>
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.parallel.config.dynamic.factor>0.125</junit.jupiter.execution.parallel.config.dynamic.factor>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

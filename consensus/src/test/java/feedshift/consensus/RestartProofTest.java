@@ -2,8 +2,8 @@ package feedshift.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.consensus.replica.RaftApi;
 import feedshift.consensus.segment.Position;
+import feedshift.consensus.wire.RaftApi;
 import feedshift.runtime.Handler;
 import feedshift.runtime.Host;
 import feedshift.runtime.Refused;

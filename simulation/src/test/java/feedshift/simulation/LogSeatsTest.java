@@ -2,7 +2,7 @@ package feedshift.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.cli.cluster.LogPlanner;
+import feedshift.cli.sizing.LogPlanner;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;

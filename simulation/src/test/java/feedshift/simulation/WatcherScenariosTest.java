@@ -9,10 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Role;
 import feedshift.gateway.Gateway;
+import feedshift.gateway.GatewayParts;
 import feedshift.gateway.http.Request;
 import feedshift.gateway.http.Response;
-import feedshift.gateway.node.GatewayNode;
-import feedshift.gateway.read.ReadLoop;
 import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
@@ -91,9 +90,9 @@ class WatcherScenariosTest {
         number,
         host -> {
           loop = host.newLoop("gateway");
-          GatewayNode node = GatewayNode.start(host, loop, cluster.layout);
+          GatewayParts parts = GatewayParts.start(host, loop, cluster.layout);
 
-          gateway = new Gateway(node, loop, new ReadLoop(node, loop));
+          gateway = new Gateway(parts, loop, parts.newReadLoop(loop));
           Http.serve(host, loop, gateway);
         });
     world.runFor(Duration.ofSeconds(3));

@@ -1,6 +1,6 @@
 package feedshift.simulation;
 
-import feedshift.cli.cluster.LogPlanner;
+import feedshift.cli.sizing.LogPlanner;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.core.placement.ZoneRisk;

@@ -158,7 +158,7 @@ final class Layers {
   }
 
   private static boolean isCloseBehind(ShardReplica one, ShardReplica other) {
-    return one.isLive && one.step != null && one.step.target.number() == other.appliedCut();
+    return one.isLive && one.step != null && one.step.target().number() == other.appliedCut();
   }
 
   private CompletableFuture<StoreApi.BucketRows> nameRows(StoreApi.BucketQuery query) {

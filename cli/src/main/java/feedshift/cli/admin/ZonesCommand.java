@@ -1,10 +1,10 @@
 package feedshift.cli.admin;
 
 import feedshift.cli.admin.NodesCommand.Scope;
-import feedshift.cli.cluster.LogPlanner;
 import feedshift.cli.cluster.Target;
 import feedshift.cli.cluster.ZoneChanges;
 import feedshift.cli.console.Failure;
+import feedshift.cli.sizing.LogPlanner;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;

@@ -4,6 +4,7 @@ import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.DeployPlanner;
 import feedshift.cli.sizing.Heaps;
 import feedshift.cli.sizing.JoinPlanner;
+import feedshift.cli.sizing.LogPlanner;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
@@ -88,7 +89,8 @@ public final class NodeChanges {
   }
 
   static ClusterConfig append(ClusterConfig config, Node node) {
-    return node.roles().contains(Role.LOG) ? LogPlanner.add(config, node) : withLast(config, node);
+    ClusterConfig withNode = withLast(config, node);
+    return node.roles().contains(Role.LOG) ? LogPlanner.add(config, withNode) : withNode;
   }
 
   static ClusterConfig withLast(ClusterConfig config, Node node) {

@@ -1,6 +1,5 @@
 package feedshift.cli.local;
 
-import feedshift.cli.Main;
 import feedshift.cli.cluster.LocalFolder;
 import feedshift.cli.console.Deadline;
 import feedshift.cli.console.Failure;
@@ -29,6 +28,7 @@ import java.util.regex.Pattern;
  * and never by a recorded pid, which may since belong to a stranger. A zombie has no command line.
  */
 final class LocalProcesses {
+  private static final String MAIN_CLASS = "feedshift.cli.Main";
   static final String RELAY = "relay";
 
   /** A process group of its own and no SIGHUP, so that it outlives the command and its terminal. */
@@ -44,7 +44,7 @@ final class LocalProcesses {
     commandLine =
         Pattern.compile(
             " (?:"
-                + Pattern.quote(Main.class.getName())
+                + Pattern.quote(MAIN_CLASS)
                 + "|-jar .*feedshift\\.jar) (?:relay"
                 + config
                 + "|node"
@@ -123,7 +123,7 @@ final class LocalProcesses {
         .matcher(Objects.requireNonNullElse(System.getenv("FEEDSHIFT_JAVA_OPTS"), ""))
         .results()
         .forEach(option -> command.add(option.group()));
-    command.add(Main.class.getName());
+    command.add(MAIN_CLASS);
     command.addAll(arguments);
     Files.createDirectories(folder.logs());
     Optional<ProcessHandle> process =

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.fail;
 
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.FullScale;
+import feedshift.cli.sizing.LogPlanner;
 import feedshift.cli.sizing.Machine;
 import feedshift.cli.sizing.Plans;
+import feedshift.core.config.Balancer;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.ClusterFile;
@@ -16,7 +18,6 @@ import feedshift.core.config.Layout;
 import feedshift.core.config.LogPlan;
 import feedshift.core.config.LogSeats;
 import feedshift.core.config.Role;
-import feedshift.core.placement.Balancer;
 import feedshift.core.placement.ListPairs;
 import feedshift.core.placement.ZoneRisk;
 import feedshift.gateway.routing.Hubs;

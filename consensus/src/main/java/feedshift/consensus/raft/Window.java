@@ -1,7 +1,7 @@
 package feedshift.consensus.raft;
 
-import feedshift.consensus.replica.RaftApi;
 import feedshift.consensus.segment.Entry;
+import feedshift.consensus.wire.RaftApi;
 import java.util.ArrayDeque;
 import java.util.List;
 

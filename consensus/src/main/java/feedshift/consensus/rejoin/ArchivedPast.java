@@ -1,11 +1,11 @@
 package feedshift.consensus.rejoin;
 
 import feedshift.consensus.group.Group;
-import feedshift.consensus.replica.RaftApi;
 import feedshift.consensus.replica.ReplicaState;
 import feedshift.consensus.segment.ArchiveCatalog.Row;
 import feedshift.consensus.segment.ArchivedSegment;
 import feedshift.consensus.segment.OldSegments;
+import feedshift.consensus.wire.RaftApi;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayList;

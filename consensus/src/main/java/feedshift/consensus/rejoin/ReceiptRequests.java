@@ -1,8 +1,8 @@
 package feedshift.consensus.rejoin;
 
 import feedshift.consensus.group.Group;
-import feedshift.consensus.replica.RaftApi;
 import feedshift.consensus.replica.RestartProof;
+import feedshift.consensus.wire.RaftApi;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package feedshift.consensus.rejoin;
 
 import feedshift.consensus.group.Ballot;
-import feedshift.consensus.replica.RaftApi.Standing;
-import feedshift.consensus.replica.RaftApi.Status;
+import feedshift.consensus.wire.RaftApi.Standing;
+import feedshift.consensus.wire.RaftApi.Status;
 import java.util.List;
 import java.util.stream.Stream;
 

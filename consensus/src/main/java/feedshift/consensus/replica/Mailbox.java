@@ -1,10 +1,10 @@
 package feedshift.consensus.replica;
 
-import feedshift.consensus.replica.RaftApi.Append;
-import feedshift.consensus.replica.RaftApi.Message;
-import feedshift.consensus.replica.RaftApi.Response;
 import feedshift.consensus.segment.Entry;
 import feedshift.consensus.segment.Position;
+import feedshift.consensus.wire.RaftApi.Append;
+import feedshift.consensus.wire.RaftApi.Message;
+import feedshift.consensus.wire.RaftApi.Response;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

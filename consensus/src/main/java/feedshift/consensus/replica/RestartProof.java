@@ -4,6 +4,7 @@ import feedshift.consensus.group.Ballot;
 import feedshift.consensus.group.Group;
 import feedshift.consensus.segment.Entry;
 import feedshift.consensus.segment.SegmentLog;
+import feedshift.consensus.wire.Fingerprint;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.MachineMemory;
 import java.io.UncheckedIOException;

@@ -1,6 +1,7 @@
 package feedshift.consensus.replica;
 
 import feedshift.consensus.group.Group;
+import feedshift.consensus.wire.RaftApi;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 

@@ -3,7 +3,7 @@ package feedshift.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.consensus.TestGroup;
-import feedshift.consensus.replica.RaftApi;
+import feedshift.consensus.wire.RaftApi;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.consensus.TestGroup;
 import feedshift.consensus.TestGroup.Keeping;
-import feedshift.consensus.replica.RaftApi;
+import feedshift.consensus.wire.RaftApi;
 import feedshift.runtime.archive.Archive.Ownership;
 import feedshift.runtime.archive.Archived;
 import feedshift.simhost.SimObjectStore;

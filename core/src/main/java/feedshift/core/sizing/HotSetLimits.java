@@ -8,9 +8,6 @@ import java.util.Objects;
 
 /** Which gateways can have a hot set, and how large it can be. */
 public final class HotSetLimits {
-  /** Its index cannot address more. */
-  public static final int MOST_MB = 128 * 1024;
-
   /**
    * Every set takes in all of the log's content, however few pages its gateway serves. With more
    * gateways than this, that costs the log more than the gathers cost the stores.

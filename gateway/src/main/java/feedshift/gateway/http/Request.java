@@ -23,6 +23,8 @@ public record Request(
     long heldNanos) {
   public static final int MAX_BODY_BYTES = 8 * 1024 * 1024;
 
+  public static final String SESSION_HEADER = "Feedshift-Session";
+
   /** A request that has no connection of its own. */
   public Request(
       String method,

@@ -1,6 +1,5 @@
 package feedshift.gateway.parse;
 
-import feedshift.gateway.http.ByteBudget;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Request;
 import feedshift.gateway.node.GatewayNode;
@@ -95,13 +94,6 @@ public final class BodyParser {
   public BodyParser(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
-  }
-
-  /**
-   * A body takes about five times its inflated size while it is parsed. The largest always fits.
-   */
-  public static ByteBudget budgetFor(long heapBytes) {
-    return new ByteBudget(Math.max(heapBytes / 20, Request.MAX_BODY_BYTES * 3L / 2));
   }
 
   /** Calls one of the two on the loop, or throws a small body's {@link Problem}. */

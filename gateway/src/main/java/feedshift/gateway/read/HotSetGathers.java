@@ -10,8 +10,8 @@ import feedshift.runtime.Loop;
 public final class HotSetGathers implements HotSet.Stores {
   private final ReadContext reads;
 
-  public HotSetGathers(GatewayNode node, Loop loop) {
-    reads = new ReadContext(node, loop, () -> false);
+  public HotSetGathers(GatewayNode node, HotSet hotSet, Loop loop) {
+    reads = new ReadContext(node, hotSet, loop, () -> false);
   }
 
   @Override

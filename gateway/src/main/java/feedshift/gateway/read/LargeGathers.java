@@ -4,6 +4,7 @@ import feedshift.core.api.Cut;
 import feedshift.core.api.StoreApi.GatherQuery;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.FeedKind;
+import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.query.PostSizes;
 import feedshift.gateway.query.Query;
 import feedshift.gateway.query.Values;
@@ -76,7 +77,7 @@ final class LargeGathers {
   private void noteSize(Job job) {
     sizes.note(job.values);
     long bytes = job.values.stateBytes();
-    if (bytes > Read.MEDIUM_BYTES / 4
+    if (bytes > GatewayNode.MEDIUM_ANSWER_BYTES / 4
         && job.read.query instanceof Query.Page page
         && !page.paging().isRefresh()
         && (bytes > expectedBytes(page) || !job.values.lacksStates())) {
@@ -99,7 +100,7 @@ final class LargeGathers {
   /** Completes the values. If there is no room for them, it ends the read and calls nothing. */
   void fetch(Read read, Values values, Cut cut, Runnable onDone, Consumer<Refused> onFailure) {
     long bytes = Math.max(values.stateBytes() + sizes.ofLacking(values), read.postBytes());
-    if (bytes > Read.MEDIUM_BYTES && queuedBytes + bytes > MOST_QUEUED_BYTES) {
+    if (bytes > GatewayNode.MEDIUM_ANSWER_BYTES && queuedBytes + bytes > MOST_QUEUED_BYTES) {
       read.refuseAsTooLarge();
     } else if (read.holdPosts(bytes)) {
       queue.add(new Job(read, values, cut, bytes, onDone, onFailure));

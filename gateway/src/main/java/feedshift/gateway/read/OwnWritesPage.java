@@ -37,7 +37,7 @@ final class OwnWritesPage {
     Values keys = new Values(1, true);
     overlay.addKeysTo(keys);
     // Without a hot set the page has a gather anyway, which takes these keys along.
-    if (reads.node.hotSet() != null && !keys.postIds.isEmpty()) {
+    if (reads.hotSet != null && !keys.postIds.isEmpty()) {
       keys.users.add(keys.posts.keys.getLong(0));
       Guess<Values> guess = new Guess<>();
       posts = guess;

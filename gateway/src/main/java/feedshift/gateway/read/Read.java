@@ -23,9 +23,6 @@ import java.util.function.Consumer;
  * holds an admission slot only while it works, and reserves memory for anything unusually large.
  */
 public final class Read {
-  /** Answers up to this size have a reserve that larger ones cannot use. */
-  public static final int MEDIUM_BYTES = 1 << 20;
-
   static final String SESSIONS_EVENTS = "what this session has written or seen";
 
   private static final Duration DEADLINE = Duration.ofSeconds(2);

@@ -1,6 +1,7 @@
 package feedshift.gateway.read;
 
 import feedshift.core.config.Role;
+import feedshift.gateway.hot.HotSet;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Response;
 import feedshift.gateway.node.Exchange;
@@ -8,6 +9,7 @@ import feedshift.gateway.node.GatewayNode;
 import feedshift.runtime.Loop;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loop that makes the reads' calls for several {@code Gateway}s. Calls from one loop share
@@ -18,15 +20,11 @@ public final class ReadLoop {
   private final Loop loop;
   private final ReadContext reads;
 
-  /** That of a gateway which always has processor time. */
-  public ReadLoop(GatewayNode node, Loop loop) {
-    this(node, loop, () -> false);
-  }
-
   /** May be called on any thread. The loop may be a gateway's own. */
-  public ReadLoop(GatewayNode node, Loop loop, BooleanSupplier isShortOfCpu) {
+  public ReadLoop(
+      GatewayNode node, @Nullable HotSet hotSet, Loop loop, BooleanSupplier isShortOfCpu) {
     this.loop = loop;
-    reads = new ReadContext(node, loop, isShortOfCpu);
+    reads = new ReadContext(node, hotSet, loop, isShortOfCpu);
     loop.execute(() -> node.keepWarm(loop, Role.CONTROL, Role.LOG, Role.LIST, Role.ROW));
   }
 

@@ -6,7 +6,7 @@ import feedshift.core.api.StoreApi.GatherQuery;
 import feedshift.core.api.StoreApi.ReferencesQuery;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.routing.HedgedCall;
-import feedshift.gateway.routing.Route;
+import feedshift.gateway.routing.ShadowGroup;
 import feedshift.gateway.routing.StoreRoutes;
 import feedshift.runtime.Loop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -32,15 +32,6 @@ public final class ShadowReads {
   /** Enough for a stall of a few hundred milliseconds. */
   private static final int MOST_OPEN_PER_NODE = 10;
 
-  /**
-   * Shards whose shadows go to the same nodes.
-   *
-   * @param copies those that are live take turns, as they would with real reads. The others get as
-   *     much again, which shows when they are fit
-   * @param shadowed a bit for each of them that is sent its turn
-   */
-  public record Group(Route copies, int shadowed, int[] shards) {}
-
   private static final class Batch {
     final List<FeedQuery> feeds = new ArrayList<>();
     final List<ReferencesQuery> references = new ArrayList<>();
@@ -50,7 +41,7 @@ public final class ShadowReads {
 
   private final GatewayNode node;
   private final Loop loop;
-  private final Map<Group, Batch> batches = new LinkedHashMap<>();
+  private final Map<ShadowGroup, Batch> batches = new LinkedHashMap<>();
   private final Int2IntOpenHashMap open = new Int2IntOpenHashMap();
   private boolean isSendPlanned;
 
@@ -92,11 +83,11 @@ public final class ShadowReads {
                     query.cut(), query.epochs(), references.toLongArray(), query.stretch())));
   }
 
-  void add(Group group, GatherQuery query) {
+  void add(ShadowGroup group, GatherQuery query) {
     batchOf(group).gathers.add(query);
   }
 
-  private Batch batchOf(Group group) {
+  private Batch batchOf(ShadowGroup group) {
     if (!isSendPlanned) {
       isSendPlanned = true;
       loop.schedule(GATHERING, this::sendAll);
@@ -117,17 +108,17 @@ public final class ShadowReads {
     batches.clear();
   }
 
-  private void send(Group group, Batch batch) {
-    int[] nodes = group.copies.nodes();
+  private void send(ShadowGroup group, Batch batch) {
+    int[] nodes = group.copies().nodes();
     int drawn = loop.random().nextInt(nodes.length);
     int copy = drawn;
-    while (group.copies.live() != 0 && (group.copies.live() >> copy & 1) == 0) {
+    while (group.copies().live() != 0 && (group.copies().live() >> copy & 1) == 0) {
       copy = loop.random().nextInt(nodes.length);
     }
-    int chosen = (1 << drawn | 1 << copy) & group.shadowed;
+    int chosen = (1 << drawn | 1 << copy) & group.shadowed();
     for (int i = 0; i < nodes.length; i++) {
       if ((chosen >> i & 1) != 0) {
-        send(nodes[i], group.shards, batch);
+        send(nodes[i], group.shards(), batch);
       }
     }
   }

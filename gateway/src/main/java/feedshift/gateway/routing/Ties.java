@@ -4,7 +4,6 @@ import feedshift.core.api.ControlApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.StoreApi;
 import feedshift.core.config.Role;
-import feedshift.gateway.node.GatewayNode;
 import feedshift.runtime.Method;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,7 +22,7 @@ record Ties<R>(boolean areOn, Predicate<List<R>> suffices) {
 
   /** The machines of a cluster with hubs are short of time for messages already. */
   @SuppressWarnings("unchecked") // the method gives the answers' type
-  static <R> Ties<R> of(GatewayNode node, Method<?, R> method) {
+  static <R> Ties<R> of(Caller node, Method<?, R> method) {
     if (node.layout().nodes(node.dc(), Role.HUB).length > 0) {
       return none();
     }

@@ -3,6 +3,7 @@ package feedshift.gateway.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import feedshift.core.feed.FeedKey;
+import feedshift.gateway.GatewayParts;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.node.Session;
 import feedshift.gateway.token.Cursor;
@@ -77,6 +78,7 @@ final class GatewayWarmup {
   private static final Duration LONGEST_AFTER_AN_OUTAGE = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(20);
 
+  private final GatewayParts parts;
   private final GatewayNode node;
   private final NettyLoop loop;
   private final List<HttpConnections> servers;
@@ -87,8 +89,9 @@ final class GatewayWarmup {
   private int idleCallers;
   private boolean followsAnOutage;
 
-  private GatewayWarmup(GatewayNode node, NettyLoop loop, List<HttpConnections> servers) {
-    this.node = node;
+  private GatewayWarmup(GatewayParts parts, NettyLoop loop, List<HttpConnections> servers) {
+    this.parts = parts;
+    node = parts.node();
     this.loop = loop;
     this.servers = servers;
     borrowed = new BorrowedReads(node, loop);
@@ -98,10 +101,10 @@ final class GatewayWarmup {
   }
 
   /** Call before anyone can ask the node whether it is ready. */
-  static void start(GatewayNode node, NettyLoop loop, List<HttpConnections> servers) {
-    GatewayWarmup rehearsal = new GatewayWarmup(node, loop, servers);
-    node.beginRehearsal(rehearsal.authorization);
-    BorrowedReads.lendFrom(node);
+  static void start(GatewayParts parts, NettyLoop loop, List<HttpConnections> servers) {
+    GatewayWarmup rehearsal = new GatewayWarmup(parts, loop, servers);
+    parts.node().beginRehearsal(rehearsal.authorization);
+    BorrowedReads.lendFrom(parts.node());
     loop.execute(rehearsal.borrowed::start);
     loop.execute(rehearsal::awaitCluster);
   }
@@ -145,7 +148,7 @@ final class GatewayWarmup {
 
   /** Whether another gateway carries a load that this one is not fit for yet. */
   private boolean needsMore() {
-    return borrowed.served() > CALLS && (calls < borrowed.served() || node.isHotSetWarming());
+    return borrowed.served() > CALLS && (calls < borrowed.served() || parts.isHotSetWarming());
   }
 
   private void end() {

@@ -1,7 +1,7 @@
 package feedshift.gateway.token;
 
 import feedshift.gateway.http.Problem;
-import feedshift.gateway.node.Session;
+import feedshift.gateway.http.Request;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
@@ -14,7 +14,7 @@ import java.util.function.Function;
 /** The envelope of an opaque token: a kind, a version, the content and a checksum, in base64url. */
 public enum TokenFormat {
   CURSOR("cursor", 4),
-  SESSION(Session.HEADER, 4),
+  SESSION(Request.SESSION_HEADER, 4),
   POSITION("since", 1),
   LIST_CURSOR("cursor", 1),
   STREAM_POSITION("after", 1);

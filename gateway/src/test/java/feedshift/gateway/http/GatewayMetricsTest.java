@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.gateway.Fixtures;
 import feedshift.gateway.Gateway;
-import feedshift.gateway.node.GatewayNode;
-import feedshift.gateway.read.ReadLoop;
+import feedshift.gateway.GatewayParts;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.MetricsText;
@@ -28,8 +27,8 @@ class GatewayMetricsTest {
   void aRefusalBeforeRoutingCountsUnderItsKind(String method, String uri, int status, String kind) {
     Host host = new SimWorld(1).host(Fixtures.GATEWAY);
     Loop loop = host.newLoop("gateway");
-    GatewayNode node = GatewayNode.start(host, loop, Fixtures.LAYOUT);
-    Gateway gateway = new Gateway(node, loop, new ReadLoop(node, loop));
+    GatewayParts parts = GatewayParts.start(host, loop, Fixtures.LAYOUT);
+    Gateway gateway = new Gateway(parts, loop, parts.newReadLoop(loop));
     Request head = new Request(method, uri, _ -> null, new byte[0], "test");
     gateway.refuse(head, true, new Problem(status, "refused"), _ -> {});
     assertThat(MetricsText.of(host.metrics()))

@@ -6,6 +6,7 @@ import feedshift.core.api.LogApi;
 import feedshift.core.api.PromptReads;
 import feedshift.core.api.StoreApi;
 import feedshift.gateway.Fixtures;
+import feedshift.gateway.GatewayParts;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
@@ -31,7 +32,7 @@ class StoreCopiesTest {
   private final SimWorld world = new SimWorld(1);
   private final Host host = world.host(Fixtures.GATEWAY);
   private final Loop loop = host.newLoop("reads");
-  private final GatewayNode node = GatewayNode.start(host, loop, Fixtures.LAYOUT);
+  private final GatewayNode node = GatewayParts.start(host, loop, Fixtures.LAYOUT).node();
   private final HedgeTimer timer = new HedgeTimer(host, loop);
   private final Replicas<StoreApi.RatingQuery, StoreApi.Rating> untied =
       new Replicas<>(node, loop, timer, Detour.RATING);

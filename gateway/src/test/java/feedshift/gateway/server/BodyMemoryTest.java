@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Layout;
 import feedshift.gateway.Fixtures;
+import feedshift.gateway.GatewayParts;
 import feedshift.gateway.http.ByteBudget;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Request;
@@ -81,7 +82,8 @@ class BodyMemoryTest {
     Layout layout = Fixtures.layout(_ -> 0, "http://127.0.0.1:1", folder.toString());
     RealHost host = new RealHost(layout, Fixtures.GATEWAY);
     try {
-      GatewayNode node = GatewayNode.start(withSmallHeap(host), host.newLoop("shared"), layout);
+      GatewayNode node =
+          GatewayParts.start(withSmallHeap(host), host.newLoop("shared"), layout).node();
       AtomicInteger running = new AtomicInteger();
       AtomicInteger most = new AtomicInteger();
       CountDownLatch done = new CountDownLatch(4);

@@ -1,20 +1,17 @@
 package feedshift.log.partition;
 
 import feedshift.core.api.LogApi.Outcome;
-import feedshift.core.config.Dc;
-import feedshift.log.Replica;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.DoubleSupplier;
 
 /** The log role's metrics. */
 public final class LogMetrics {
-  private static final String PREFIX = "feedshift_log_";
+  public static final String PREFIX = "feedshift_log_";
 
   public final Counter twins;
   public final Counter crossConflicts;
@@ -66,40 +63,6 @@ public final class LogMetrics {
         .name(PREFIX + "disk_left_seconds")
         .help("How long until this node refuses writes, if its log grows as in the last hour")
         .callback(out -> out.call(secondsLeft.getAsDouble()))
-        .register(registry);
-  }
-
-  /** Publishes the state of the node's replicas, by partition. */
-  public void watch(Map<Integer, Replica> replicas) {
-    GaugeWithCallback.builder()
-        .name(PREFIX + "position")
-        .help("Committed events in a stream")
-        .labelNames("partition", "home")
-        .callback(out ->
-            replicas.forEach((partition, replica) -> {
-              for (Dc home : Dc.values()) {
-                out.call(
-                    (double) replica.committedPoint().place().position(home),
-                    partition.toString(),
-                    home.toString());
-              }
-            }))
-        .register(registry);
-    GaugeWithCallback.builder()
-        .name(PREFIX + "local_bytes")
-        .help("What a replica keeps on this node's disk")
-        .labelNames("partition")
-        .callback(out ->
-            replicas.forEach((partition, replica) ->
-                out.call((double) replica.localBytes(), partition.toString())))
-        .register(registry);
-    GaugeWithCallback.builder()
-        .name(PREFIX + "leading")
-        .help("1 if this node leads the partition")
-        .labelNames("partition")
-        .callback(out ->
-            replicas.forEach((partition, replica) ->
-                out.call(replica.isLeading() ? 1 : 0, partition.toString())))
         .register(registry);
   }
 

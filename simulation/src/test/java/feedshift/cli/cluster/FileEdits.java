@@ -1,5 +1,6 @@
 package feedshift.cli.cluster;
 
+import feedshift.cli.sizing.LogPlanner;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.simulation.Zoning;

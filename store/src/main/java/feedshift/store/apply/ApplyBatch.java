@@ -14,6 +14,7 @@ import feedshift.runtime.Pacer;
 import feedshift.store.copies.CacheBudget;
 import feedshift.store.copies.Mark;
 import feedshift.store.copies.ShardReplica;
+import feedshift.store.copies.Step;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.fetch.ChangeSource;
 import feedshift.store.fetch.LogClient;
@@ -53,7 +54,7 @@ import org.slf4j.LoggerFactory;
  * Advances copies that stand at the same positions toward a cut: it fetches the range's changes
  * until they are all here or its spool is full, and then builds and appends one run for each copy.
  */
-public final class ApplyBatch {
+public final class ApplyBatch implements Step {
   /**
    * How a step runs.
    *
@@ -331,13 +332,20 @@ public final class ApplyBatch {
     }
   }
 
-  void cancel() {
+  @Override
+  public Cut target() {
+    return target;
+  }
+
+  @Override
+  public void cancel() {
     isCancelled = true;
     resume();
   }
 
   /** How many events' worth of the log the copies have behind them, counting this step's work. */
-  double progressEvents() {
+  @Override
+  public double progressEvents() {
     long start = Arrays.stream(from).sum();
     double builtShare =
         (built + builds.stream().mapToDouble(BuildProgress::share).sum()) / copies.size();

@@ -83,7 +83,7 @@ final class CompactionPause {
   }
 
   private static long nextCut(ShardReplica copy) {
-    return copy.step == null ? copy.appliedCut() : copy.step.target.number();
+    return copy.step == null ? copy.appliedCut() : copy.step.target().number();
   }
 
   private static ListStore lists(ShardReplica copy) {

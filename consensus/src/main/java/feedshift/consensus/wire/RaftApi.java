@@ -1,4 +1,4 @@
-package feedshift.consensus.replica;
+package feedshift.consensus.wire;
 
 import feedshift.consensus.segment.ArchiveCatalog;
 import feedshift.consensus.segment.Entry;

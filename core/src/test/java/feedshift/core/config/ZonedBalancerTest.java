@@ -1,4 +1,4 @@
-package feedshift.core.placement;
+package feedshift.core.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

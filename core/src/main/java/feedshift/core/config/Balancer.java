@@ -1,10 +1,6 @@
-package feedshift.core.placement;
+package feedshift.core.config;
 
-import feedshift.core.config.Dc;
-import feedshift.core.config.Layout;
-import feedshift.core.config.Role;
 import feedshift.core.config.Sharding.Kind;
-import feedshift.core.config.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

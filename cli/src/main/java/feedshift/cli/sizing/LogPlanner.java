@@ -1,4 +1,4 @@
-package feedshift.cli.cluster;
+package feedshift.cli.sizing;
 
 import feedshift.cli.console.Failure;
 import feedshift.core.config.ClusterConfig;
@@ -74,10 +74,10 @@ public final class LogPlanner {
         : replan(config, plan, plan.drained());
   }
 
-  /** The file with one more log node, and with a plan that gives it its share. */
-  public static ClusterConfig add(ClusterConfig config, Node node) {
-    LogPlan plan = planOf(config, node.dc());
-    return replan(NodeChanges.withLast(config, node), plan, plan.drained());
+  /** Gives {@code withNode}, whose last node is a new log node, a plan with a share for it. */
+  public static ClusterConfig add(ClusterConfig config, ClusterConfig withNode) {
+    LogPlan plan = planOf(config, withNode.nodes().getLast().dc());
+    return replan(withNode, plan, plan.drained());
   }
 
   public static ClusterConfig setDrained(

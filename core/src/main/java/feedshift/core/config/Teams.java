@@ -1,6 +1,5 @@
-package feedshift.core.placement;
+package feedshift.core.config;
 
-import feedshift.core.config.Zones;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package feedshift.consensus.replica;
+package feedshift.consensus.wire;
 
 import feedshift.consensus.segment.Entry;
 import feedshift.consensus.segment.SegmentLog;

@@ -279,6 +279,7 @@ Scripts: `faults/overload`.
 
 Scripts: `faults/proxies`.
 
+- [All gateways were unready for a moment](all-gateways-are-unready-for-a-moment.md)
 - [A command that a proxy had held took effect after a later one](proxy-delivers-an-abandoned-command.md)
 - [Behind nginx, a batcher did not recognize a down archive](nginx-hides-a-down-archive-from-a-batcher.md)
 - [`openapi.json` listed no 421, and no 403 for an app's reads](openapi-lacks-421-and-403.md)

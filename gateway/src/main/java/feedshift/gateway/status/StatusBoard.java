@@ -34,8 +34,9 @@ public final class StatusBoard {
    * A status, and when it came.
    *
    * @param unservedShard one whose serving store has no live copy, or -1
+   * @param lostShard one for which that has lasted, or -1. See {@link ShardLiveness}
    */
-  public record Seen(Status status, long atNanos, int unservedShard) {}
+  public record Seen(Status status, long atNanos, int unservedShard, int lostShard) {}
 
   private static final int ROW_NODES_OF_A_BUSY_LEADER = 64;
   private static final Duration POLL = Duration.ofMillis(200);
@@ -53,6 +54,7 @@ public final class StatusBoard {
   private final LeaderFinder finder;
   private final History history = new History();
   private final Stalls stalls;
+  private final ShardLiveness liveness;
   private volatile @Nullable Seen latest;
   private volatile long lastCommandSeenAt;
   private volatile FlowApi.WriteGate lastWordOnRoom = FlowApi.WriteGate.OPEN;
@@ -66,6 +68,7 @@ public final class StatusBoard {
     this.metrics = metrics;
     dc = layout.node(host.node()).dc();
     stalls = new Stalls(host.nanoTime());
+    liveness = new ShardLiveness(layout, host.nanoTime());
     finder = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
     routes = new StoreRoutes(layout, dc);
     control = new Route(layout.nodes(dc, Role.CONTROL));
@@ -179,18 +182,6 @@ public final class StatusBoard {
             refusal -> caller.execute(() -> onRefusal.accept(refusal))));
   }
 
-  private int firstUnservedShard(Status status) {
-    for (int shard = 0; shard < status.servingShards().size(); shard++) {
-      ControlApi.ShardStatus state = status.servingShards().get(shard);
-      Role serving = Role.servingIn(state.epoch());
-      if (Arrays.stream(state.live())
-          .noneMatch(node -> layout.knows(node) && layout.node(node).roles().contains(serving))) {
-        return shard;
-      }
-    }
-    return -1;
-  }
-
   private void fetch(Consumer<@Nullable Refused> onDone) {
     ControlApi.GatewayReport report =
         metrics.takeReport(
@@ -279,7 +270,10 @@ public final class StatusBoard {
     if (CommandOrder.lastIn(status.audit()) != lastCommand()) {
       lastCommandSeenAt = host.nanoTime();
     }
-    latest = new Seen(status, host.nanoTime(), firstUnservedShard(status));
+    long now = host.nanoTime();
+    List<ControlApi.ShardStatus> serving = status.servingShards();
+    liveness.take(serving, now);
+    latest = new Seen(status, now, liveness.firstUnserved(serving), liveness.firstLost(now));
     if (!status.gate().isRoomUnknown()) {
       lastWordOnRoom = status.gate();
     }

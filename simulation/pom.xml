@@ -35,10 +35,10 @@
         <configuration>
           <forkCount>0.35C</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -XX:MaxRAMPercentage=12</argLine>
-          <!-- Only tests that ask for it run side by side, on one thread for every eight cores. -->
+          <!-- Only tests that ask for it run side by side, on one thread for every four cores. -->
           <systemPropertyVariables>
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
-            <junit.jupiter.execution.parallel.config.dynamic.factor>0.125</junit.jupiter.execution.parallel.config.dynamic.factor>
+            <junit.jupiter.execution.parallel.config.dynamic.factor>0.25</junit.jupiter.execution.parallel.config.dynamic.factor>
           </systemPropertyVariables>
         </configuration>
       </plugin>

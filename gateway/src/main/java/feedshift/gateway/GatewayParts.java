@@ -30,8 +30,7 @@ public record GatewayParts(GatewayNode node, LogWriter log, @Nullable HotSet hot
     if (hotSet != null) {
       hotSet.start(own -> new HotSetGathers(node, hotSet, own));
     }
-    node.start(loop, log::reachedAll);
-    loop.execute(log::start);
+    node.start(loop, log::start, log::reachedAll);
     return new GatewayParts(node, log, hotSet);
   }
 

@@ -1,5 +1,7 @@
 # A live page that cannot look healthy in an outage
 
+Current.
+
 With every read failing, the page looked calm: latencies count only successes, and no shard changed its state. Its
 plots began when it was opened. Finish named the shards that had moved at the click, and then sent "all".
 
@@ -29,3 +31,20 @@ changes one text on its way from the log. Verification then fails, and control s
 
 - Under load, the worst second was always in the warm-up before the move. The view of a move now marks the move's own.
 - An ack p99 read exactly 1020 ms in both data centers. That is the top of the gateways' histogram, and it now reads "over 900 ms".
+
+## A second trial in a browser (0.12.0)
+
+A trial of 0.9.3 had left these faults.
+
+| fault | fix |
+| --- | --- |
+| The second click of a double click on Go ahead picked the shard under the dialog | A second click that lands on another element than the first is dropped |
+| The header named the east's row stores for both sides | It names each side's, where they differ |
+| A plot said that its gateway knew nothing before a time, because the other side's move had begun earlier | It says so only if the history begins in mid-move |
+| After a canary, only a tooltip said how to pick all shards again | There is a button, and a command that did nothing names it |
+| A healthy cutover warned for a moment that it needs two live copies | The warning takes 3 s of that |
+| An abandoned side showed its nodes as ready, and each command failed for it | Its panel is empty, and commands pass it over |
+| With the page's own gateway dead, the banners blamed the link | They name that gateway |
+| In a partition, the near side said "All is well" | The status has `behind_seconds`, and the page warns |
+
+One is left: the audit trail has no line for `abandon` or `reshard`. Neither goes through a gateway or has a token, so that needs a new record in control.

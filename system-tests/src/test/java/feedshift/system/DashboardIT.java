@@ -94,6 +94,7 @@ class DashboardIT extends InABrowser {
         assertThat(text("#outcome"))
             .contains("east: pause is recorded", "west: pause was not sent"));
     assertThat(text("#findings")).contains("No news", "Nodes are down");
+    awaitCount(".about-parted.in-east", 1);
     cluster.heal();
     awaitCount(".stale", 0);
 
@@ -117,6 +118,10 @@ class DashboardIT extends InABrowser {
       assertThat(count("#confirm[open]")).isZero();
       eventually(() -> assertThat(text("#outcome")).contains("no list store to go back to"));
     }
+    eventually(() ->
+        assertThat(text("main"))
+            .contains("which served this page, does not answer", "on another gateway")
+            .doesNotContain("the link may be cut"));
   }
 
   @Test
@@ -159,6 +164,18 @@ class DashboardIT extends InABrowser {
     for (String dc : Cluster.DCS) {
       assertThat(cluster.shards(dc, "goal")).startsWith("row").containsOnlyOnce("row");
     }
+
+    // The second click of a double click on Go ahead arrives so, at the shard under the dialog.
+    browser.executeScript(
+        "document.querySelector('#east .shard:last-child')"
+            + ".dispatchEvent(new MouseEvent('click', { detail: 2, bubbles: true }))");
+    assertThat(text("#selection")).isEqualTo("east 0 and west 0");
+    click("[data-action=cutover]");
+    eventually(() -> assertThat(text("#outcome")).contains("press \"Pick all shards\""));
+    click("#unpick");
+    click("[data-action=cutover]");
+    assertThat(text("#confirm[open]")).contains("east: 1-", "west: 1-");
+    click("#confirm-no");
   }
 
   @Test
@@ -368,6 +385,38 @@ class DashboardIT extends InABrowser {
             return (await load("findings")).findings(dc).map((it) => it.kind) + ": " + plots.textContent;
             """);
     assertThat((String) shown).startsWith("well: ").contains("278 ms, worst 278 ms");
+  }
+
+  @Test
+  void aMomentsWaitForCopiesAndALaterMoveOnOneSideRaiseNoAlarm() {
+    open();
+    awaitCount(".shard.idle", 2 * Cluster.SHARDS);
+    Object shown =
+        browser.executeScript(
+            """
+            const load = (name) => import(new URL(`dashboard/${name}.js`, location));
+            const [{ call }, { DataCenter }, { findings }, { renderPlots }] =
+              await Promise.all(["api", "datacenter", "findings", "plot"].map(load));
+            const status = await call("migration", {});
+            const dcs = ["east", "west"].map((name) => new DataCenter(name));
+            const realClock = performance.now;
+            const warnings = [0, 1000, 3000].map((time) => {
+              performance.now = () => time;
+              const shards = status.shards.map((shard) => ({ ...shard, detail: "cutover needs two live row copies" }));
+              dcs[0].takeStatus({ ...status, age_ms: 0, shards });
+              return findings(dcs[0]).some((it) => it.kind === "slow-rows");
+            });
+            performance.now = realClock;
+            const shortHistories = ["idle", "backfill"].map((phase) => {
+              dcs[0].takeHistory({ now: 900_000, step_ms: 1000, samples: [{ time: 0, phase: "idle", lag_ms: 0 }] });
+              dcs[1].takeHistory({ now: 900_000, step_ms: 1000, samples: [{ time: 800_000, phase, lag_ms: 0 }] });
+              const plots = document.createElement("div");
+              renderPlots(plots, dcs, 0);
+              return plots.textContent.includes("knows nothing before");
+            });
+            return `${warnings}; ${shortHistories}`;
+            """);
+    assertThat(shown).isEqualTo("false,false,true; false,true");
   }
 
   @Test

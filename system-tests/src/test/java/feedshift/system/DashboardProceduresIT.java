@@ -103,6 +103,9 @@ class DashboardProceduresIT extends InABrowser {
     eventually(() -> cluster.command("abandon", "--dc", "west").succeeded());
     eventually(() -> assertThat(text(".about-abandoned.in-west")).contains("refill --dc west"));
     assertThat(text("main")).doesNotContain("the link may be cut");
+    assertThat(text("#west")).doesNotContainIgnoringCase("nodes:");
+    click("[data-action=resume]");
+    eventually(() -> assertThat(text("#outcome")).startsWith("east: ").doesNotContain("west"));
   }
 
   private void aSideThatWaitsShowsItsOwnReason() {

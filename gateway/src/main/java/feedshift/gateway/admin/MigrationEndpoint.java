@@ -289,6 +289,10 @@ public final class MigrationEndpoint {
       json.name("progress").decimal(status.progress());
     }
     json.name("lag_ms").number(status.lagMillis());
+    long behind = node.freshness().secondsBehindIfParted();
+    if (behind > 0) {
+      json.name("behind_seconds").number(behind);
+    }
     json.name("visible_cut").number(status.visible().number());
     json.name("visible_events").number(status.visible().events());
     json.name("page_p99_ms").decimal(status.pageP99Micros() / 1000.0);

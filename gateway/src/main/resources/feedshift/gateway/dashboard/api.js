@@ -34,7 +34,7 @@ export async function call(path, parameters, command, headers = {}) {
     });
     answer = await response.json();
   } catch {
-    throw new Failure(0, "the gateway that served this page does not answer");
+    throw new Failure(0, `the gateway at ${location.host}, which served this page, does not answer`);
   }
   if (!response.ok) throw new Failure(response.status, answer.detail, answer.field, response.headers.get("Feedshift-Dc"));
   const answeredBy = response.headers.get("Feedshift-Dc") ?? answer.dc ?? parameters.dc;

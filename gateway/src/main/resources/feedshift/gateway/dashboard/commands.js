@@ -17,7 +17,7 @@ const recorded = new Map();
 export function wireCommands(dcs, selection) {
   const picked = () => {
     const scope = selection.isEmpty ? byId("scope").value.split(" ") : selection.dcs;
-    return dcs.filter((dc) => scope.includes(dc.name));
+    return dcs.filter((dc) => scope.includes(dc.name) && (scope.length === 1 || !dc.isAbandoned));
   };
   let isBusy = false;
   // One command at a time, so that they arrive in the order of the clicks.
@@ -29,11 +29,26 @@ export function wireCommands(dcs, selection) {
     await command();
     isBusy = false;
   };
-  byId("selection").addEventListener("click", () => selection.clear());
+  ignoreStrayClicks();
+  byId("unpick").addEventListener("click", () => selection.clear());
   byId("limit").addEventListener("submit", inTurn(() => showOutcomes(picked().map((dc) => sendLimit(dc, selection)))));
   for (const button of document.querySelectorAll("[data-action]")) {
     button.addEventListener("click", inTurn(() => steer(button, picked(), selection)));
   }
+}
+
+/** A dialog closes at the first click of a double click, and the second would hit whatever lay under it. */
+function ignoreStrayClicks() {
+  let previous;
+  const check = (event) => {
+    if (event.detail > 1 && event.target !== previous) {
+      event.preventDefault();
+      event.stopPropagation();
+    } else {
+      previous = event.target;
+    }
+  };
+  addEventListener("click", check, { capture: true });
 }
 
 async function steer(button, dcs, selection) {
@@ -109,7 +124,7 @@ function plan(dc, rules, selection) {
   const lastSeen = dc.status?.audit.at(-1);
   const { target } = dc;
   const isAsShown = (number) => dc.target === target && gist(dc.status.shards[number]) === shown.get(number) && !dc.wasSteeredSince(lastSeen, number);
-  return { dc, shards, effectOn, isAsShown, refusal, isBlind: known.length === 0 };
+  return { dc, shards, effectOn, isAsShown, refusal, isBlind: known.length === 0, isNarrowed: !selection.isEmpty };
 }
 
 /** What to ask the operator, or "" if no effect needs asking. */
@@ -135,12 +150,15 @@ function describe(plans, rules) {
 }
 
 /** Returns the outcomes to show. */
-async function send({ dc, shards, isAsShown, refusal, isBlind }, name, rules) {
+async function send({ dc, shards, isAsShown, refusal, isBlind, isNarrowed }, name, rules) {
   const outcome = (tone, text) => element("span", tone, `${dc.name}: ${name} ${text}`);
   // A command sent into a cut link might arrive long after the operator has changed their mind.
   if (isBlind || dc.isStale) return [outcome("bad", UNREACHED)];
   if (refusal) return [outcome("bad", `was not sent, since ${refusal}`)];
-  if (shards.length === 0) return [outcome("warn", `did nothing: ${dc.say(rules.otherwise)}`)];
+  if (shards.length === 0) {
+    const hint = isNarrowed ? '. Only the picked shards count: press "Pick all shards" for the rest' : "";
+    return [outcome("warn", `did nothing: ${dc.say(rules.otherwise)}${hint}`)];
+  }
   const { action, fields } = rules.sends ?? { action: name };
   // Pause and Verify mean the same in every state, and a pause must never lose a race.
   const dependsOnState = rules.effects.some((effect) => effect.asks);

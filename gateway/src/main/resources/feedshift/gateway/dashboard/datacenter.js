@@ -23,6 +23,8 @@ export class DataCenter {
   #heardAt = performance.now();
   /** Whether the failure is the word of this side's own gateway. */
   #isReached = false;
+  /** Whether not even the gateway that served the page has answered. */
+  isPageCutOff = false;
   #answeredAt = -Infinity;
   #nodesAt = 0;
   #recent = [];
@@ -41,13 +43,15 @@ export class DataCenter {
     const now = performance.now();
     this.#answeredAt = now;
     this.#isReached = false;
+    this.isPageCutOff = false;
     this.#heardAt = now - status.age_ms;
     this.#recent = this.#recent.filter((sample) => now - sample.at < RECENT_MS);
     if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms, shards: status.shards, sourceCopies: this.#sourceCopies });
   }
 
-  takeFailure({ message, answeredBy }) {
+  takeFailure({ status, message, answeredBy }) {
     this.failure = message;
+    this.isPageCutOff = status === 0;
     this.#isReached = answeredBy === this.name;
   }
 
@@ -112,6 +116,11 @@ export class DataCenter {
     return this.liveCopies({ ...shard, live: [...live] }, shard.serving);
   }
 
+  /** What a shard waited for a few seconds ago. */
+  earlierDetail({ shard }) {
+    return this.#recent.findLast(({ at }) => this.#answeredAt - at >= UNHEARD_MS)?.shards[shard]?.detail ?? "";
+  }
+
   /** A gateway lists the nodes even while its data center is down. */
   get knowsNodes() {
     return this.#nodesAt > this.#heardAt + UNHEARD_MS || this.hasGateway;
@@ -159,7 +168,7 @@ export class DataCenter {
   }
 
   get whySilent() {
-    if (this.hasGateway || this.#isReached) return this.failure || "its control nodes have no leader";
+    if (this.hasGateway || this.#isReached || this.isPageCutOff) return this.failure || "its control nodes have no leader";
     return [this.failure, "the link may be cut"].filter(Boolean).join(", so ");
   }
 

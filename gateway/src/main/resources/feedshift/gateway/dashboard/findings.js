@@ -6,6 +6,7 @@ import { duration, ranges, share } from "./dom.js";
 const LAG_LIMIT_MS = 1500;
 const NEARLY_FULL = 0.85;
 const MOST_NAMES = 5;
+const LACKS_COPIES = /^cutover needs/;
 
 /** Each has a `kind` that stays the same while it lasts, a `tone`, a `headline` and a `text`. */
 export function findings(dc) {
@@ -61,12 +62,15 @@ function* aboutFailures(dc, where) {
 }
 
 function* aboutDelays(dc) {
-  const { lag_ms } = dc.status;
+  const { lag_ms, behind_seconds } = dc.status;
   if (dc.usualPageP99 > PAGE_LIMIT_MS) {
     yield finding("bad", "slow", "Pages are slow", `p99 is ${dc.usualPageP99.toFixed(1)} ms, over the limit of ${PAGE_LIMIT_MS}.`);
   }
   if (lag_ms > LAG_LIMIT_MS) {
     yield finding("bad", "lag", "Events show late", `The stores trail by ${duration(lag_ms / 1000)}.`);
+  }
+  if (behind_seconds) {
+    yield finding("warn", "parted", "Reads are behind", `They may lack what the other data center saved in the last ${duration(behind_seconds)}.`);
   }
 }
 
@@ -90,7 +94,8 @@ const SHARD_RULES = [
   },
   {
     is: ["warn", "slow-rows", "Cutovers are held back"],
-    fits: (shard) => /^(cutover is held|cutover needs|sent back)/.test(shard.detail),
+    // Sound copies can trail for a moment after their digests, which is no reason to warn.
+    fits: (shard, dc) => /^(cutover is held|sent back)/.test(shard.detail) || [shard.detail, dc.earlierDetail(shard)].every((detail) => LACKS_COPIES.test(detail)),
     text: (shard) => shard.detail,
   },
   {

@@ -27,9 +27,10 @@ function render() {
   reviseOutcomes();
   for (const dc of dcs) dc.isAbandoned = dcs.some((other) => other.status?.abandoned === dc.name && (dc.isStale || !other.isStale));
   const resharded = dcs.filter((dc) => dc.status?.reshard);
-  resharded.forEach((dc) => selection.drop(dc.name));
-  byId("stores").textContent = storesOf(resharded[0] ?? dcs[0]);
+  dcs.filter((dc) => dc.status?.reshard || dc.isAbandoned).forEach((dc) => selection.drop(dc.name));
+  byId("stores").textContent = storesOfAll(dcs.filter((dc) => dc.status && !dc.isAbandoned));
   byId("selection").textContent = selection.isEmpty && resharded.length > 0 ? "all shards, which go together" : selection;
+  byId("unpick").hidden = selection.isEmpty;
   byId("scope").hidden = !selection.isEmpty || dcs.length === 1;
   renderFindings();
   panels.forEach((panel) => panel.render());
@@ -37,8 +38,15 @@ function render() {
   audit.render();
 }
 
+/** The data centers can be between different stores, as when one of them has rolled a second move back. */
+function storesOfAll(known) {
+  const moving = known.filter(storesOf);
+  const texts = new Set(moving.map(storesOf));
+  return texts.size > 1 ? moving.map((dc) => `${dc.name}: ${storesOf(dc)}`).join("; ") : [...texts].join("");
+}
+
 function storesOf({ status, nodes }) {
-  if (status?.reshard) return `source (row store ${status.reshard.source}) → new row store (${status.reshard.target})`;
+  if (status.reshard) return `source (row store ${status.reshard.source}) → new row store (${status.reshard.target})`;
   return nodes.some((node) => node.roles.includes("list")) ? "list store → row store" : "";
 }
 

@@ -31,8 +31,9 @@ export class Panel {
   render() {
     const dc = this.#dc;
     this.root.classList.toggle("stale", dc.isStale);
-    this.root.querySelector(".live").hidden = !dc.status;
+    this.root.querySelector(".live").hidden = !dc.status || dc.isAbandoned;
     this.#write({ alert: dc.isAbandoned ? wayBackFromAbandon(dc) : dc.isStale ? staleWarning(dc) : "" });
+    this.#parts.serving.hidden = dc.isAbandoned;
     if (dc.status) {
       this.#renderProgress();
       this.#renderShards(dc.status.shards);
@@ -171,7 +172,8 @@ function healthOf(node) {
 
 function staleWarning(dc) {
   const start = dc.nodes.some((node) => !node.up && node.isNeeded) ? " Start the nodes that are down." : "";
-  const advice = dc.knowsNodes ? start : " To steer it, open this page on a gateway that can reach it.";
+  const elsewhere = dc.isPageCutOff ? " Open this page on another gateway." : " To steer it, open this page on a gateway that can reach it.";
+  const advice = dc.knowsNodes ? start : elsewhere;
   const shown = dc.status ? " Below is its last known state." : "";
   return `No news from ${dc.name} for ${duration(dc.silentMs / 1000)} (${dc.whySilent}).${shown}${advice}`;
 }

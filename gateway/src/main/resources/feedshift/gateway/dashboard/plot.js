@@ -10,6 +10,7 @@ const BAND = 13;
 const BOTTOM = HEIGHT - 20 - 2 * (BAND + 2);
 const LEAST_SPAN_MS = 120_000;
 const LETTER_WIDTH = 6;
+const PHASES_OF_WORK = ["backfill", "verify", "cutover", "rollback"];
 
 /** A latency of 0 stands for a step without requests. Gateways tell none apart above the ceiling. */
 const latency = (field) => ({ unit: " ms", ceiling: 900, value: (sample) => sample[field] || null });
@@ -28,7 +29,7 @@ export function renderPlots(container, dcs, seconds) {
   const now = Date.now();
   const from = Math.min(now - LEAST_SPAN_MS, ...dcs.map((dc) => dc.history.samples[0]?.at ?? now));
   const isOfMove = !seconds;
-  const wantedFrom = isOfMove ? from : now - 1000 * seconds;
+  const wantedFrom = now - 1000 * seconds;
   PLOTS.forEach((plot, i) => {
     const figure = container.children[i] ?? container.appendChild(element("figure", plot.id));
     figure.replaceChildren(...draw(plot, dcs, { from, wantedFrom, now, isOfMove, width: Math.max(figure.clientWidth, 200) }));
@@ -50,7 +51,10 @@ function draw({ title, unit, value, leastTop, limit, ceiling }, dcs, { from, wan
     const samples = series[i];
     const candidates = samples.slice(isOfMove ? Math.max(0, samples.findIndex((sample) => sample.phase !== "idle")) : 0);
     const knownFrom = dc.history.samples[0]?.at;
-    const shortText = knownFrom > wantedFrom + 2 * stepMs + 4000 ? `; its gateway knows nothing before ${clock(knownFrom)}` : "";
+    // Each side's history of the move begins with its own move, so only one that begins in mid-move is short.
+    const firstPhase = dc.history.samples.find((sample) => sample.phase !== "no status")?.phase;
+    const isShort = isOfMove ? PHASES_OF_WORK.includes(firstPhase) : knownFrom > wantedFrom + 2 * stepMs + 4000;
+    const shortText = isShort ? `; its gateway knows nothing before ${clock(knownFrom)}` : "";
     const worst = candidates.reduce((a, b) => (value(b) > value(a) ? b : a), candidates[0]);
     const isCurrent = now - samples.at(-1)?.at < 2 * stepMs + 4000;
     const steps = samples.map((sample, n) => {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The archive is all that an operator or an app developer needs. */
 @UsesSharedCluster
@@ -75,6 +76,30 @@ class ArchiveIT {
     // The threshold is in tenths, of an exposure from 0 to 10.
     Shell.run(Shell.onPath("systemd-analyze"), "security", "--offline=true", "--threshold=25", unit)
         .succeeded();
+  }
+
+  /** {@link DeploymentIT} checks that real nodes have the metrics which these queries name. */
+  @Test
+  void theGrafanaDashboardsQueriesParseAndItsProceduresExist(@TempDir Path temp)
+      throws IOException {
+    JsonNode dashboard = Events.json(Files.readString(home.resolve("deploy/grafana.json")));
+    List<String> procedures =
+        dashboard.path("panels").findValuesAsString("description").stream()
+            .filter(text -> text.contains("Runbook: "))
+            .map(text -> text.replaceFirst(".*Runbook: (.*)\\.", "# $1\n"))
+            .toList();
+    assertThat(Files.readString(home.resolve("docs/runbook.md"))).contains(procedures);
+
+    List<JsonNode> queries = dashboard.findValues("expr");
+    assertThat(queries).isNotEmpty();
+    StringBuilder rules = new StringBuilder("groups:\n- name: grafana\n  rules:\n");
+    for (int i = 0; i < queries.size(); i++) {
+      // A JSON string is a YAML string too. Grafana would fill in the variable.
+      String query = queries.get(i).toString().replace("$__rate_interval", "1m");
+      rules.append("  - {record: query").append(i).append(", expr: ").append(query).append("}\n");
+    }
+    Path file = Files.writeString(temp.resolve("rules.yml"), rules);
+    Shell.run(Shell.onPath("promtool"), "check", "rules", file).succeeded();
   }
 
   private static List<String> sections(Path page) throws IOException {

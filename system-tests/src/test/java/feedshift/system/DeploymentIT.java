@@ -156,7 +156,8 @@ class DeploymentIT {
 
   private static void checkAlertsAndDocs(String scraped) throws IOException {
     String alerts = Files.readString(Shell.PACKAGED.resolve("deploy/alerts.yml"));
-    assertThat(find("(?m)^" + METRIC, scraped)).containsAll(find(METRIC, alerts));
+    String grafana = Files.readString(Shell.PACKAGED.resolve("deploy/grafana.json"));
+    assertThat(find("(?m)^" + METRIC, scraped)).containsAll(find(METRIC, alerts + grafana));
     assertThat(scraped).contains(find("((?:kind|condition)=\"\\w+\")", alerts));
     assertThat(find(METRIC, Files.readString(Shell.PACKAGED.resolve("docs/metrics.md"))))
         .containsAll(find("# TYPE " + METRIC, scraped));

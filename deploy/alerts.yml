@@ -33,7 +33,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Page p99 in {{ $labels.dc }} is above 30 ms."
-          runbook: docs/runbook.md#slow-pages-or-writes
+          runbook: docs/runbook.md#pages-are-slow
       - alert: FeedshiftReadsFail
         expr: >-
           sum by (dc) (rate(feedshift_gateway_requests_total{kind!~"write|admin|other", status=~"429|5.."}[1m]))
@@ -58,7 +58,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Saved events in {{ $labels.dc }} wait over half of their 3 s to be visible."
-          runbook: docs/runbook.md#slow-pages-or-writes
+          runbook: docs/runbook.md#events-show-late
       - alert: FeedshiftMirrorBehind
         expr: >-
           max by (home, partition) (feedshift_log_position offset 1m)
@@ -80,7 +80,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Shards in {{ $labels.dc }} have no live copy in their serving store."
-          runbook: docs/runbook.md#a-list-node-is-lost
+          runbook: docs/runbook.md#shards-have-no-live-copy
       - alert: FeedshiftNoLeader
         # Both data centers have the same groups, so one whose replicas are all down is missed too.
         expr: >-
@@ -115,7 +115,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has not caught up."
-          runbook: docs/runbook.md#a-node-is-down
+          runbook: docs/runbook.md#a-node-is-not-ready
       - alert: FeedshiftNodeKeepsRestarting
         expr: changes(feedshift_node_start_time_seconds[15m]) > 3
         labels: {severity: ticket}
@@ -181,7 +181,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} cannot use its archive, so its disk is filling."
-          runbook: docs/runbook.md#the-archive-fails
+          runbook: docs/runbook.md#the-archive-is-down
       - alert: FeedshiftArchiveUnclaimed
         expr: feedshift_archive_unclaimed == 1
         for: 1h
@@ -194,7 +194,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has found an object of its archive missing or damaged."
-          runbook: docs/runbook.md#the-archive-fails
+          runbook: docs/runbook.md#the-archive-is-damaged
       - alert: FeedshiftHeapFilling
         expr: feedshift_node_heap_live_bytes / feedshift_node_heap_limit_bytes > 0.85
         for: 10m
@@ -225,13 +225,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A list node in {{ $labels.dc }} will soon give up copies that a rollback needs."
-          runbook: docs/runbook.md#the-list-store-is-full
+          runbook: docs/runbook.md#a-rollback-would-not-fit
       - alert: FeedshiftWayBackLost
         expr: max by (dc) (feedshift_control_list_copies_given_up) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} shards in {{ $labels.dc }} cannot be rolled back, since their list copies do not fit."
-          runbook: docs/runbook.md#the-list-store-is-full
+          runbook: docs/runbook.md#a-rollback-would-not-fit
       - alert: FeedshiftEventsHeldBack
         expr: max by (dc) (feedshift_control_held_back_events) > 0
         labels: {severity: ticket}
@@ -250,10 +250,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A certificate ends within 30 days."
-          runbook: docs/runbook.md#a-certificate-or-token-must-change
+          runbook: docs/runbook.md#a-certificate-is-ending
       - alert: FeedshiftCertificateAboutToEnd
         expr: min(feedshift_certificate_expiry_seconds) - time() < 2 * 86400
         labels: {severity: page}
         annotations:
           summary: "A certificate ends within two days, or has ended."
-          runbook: docs/runbook.md#a-certificate-or-token-must-change
+          runbook: docs/runbook.md#a-certificate-is-ending

@@ -1,4 +1,4 @@
-"""After `migrate finish`, the list-only node is stopped for good, as the contract allows. No text ever leaves the log or an export again.
+"""After `migrate finish`, the list-only node is stopped for good, as the specification allows. No text ever leaves the log or an export again.
 
 Control: the idle list node is left running. If `nodes drain` takes the list node, that is used first.
 """

@@ -40,7 +40,7 @@ class Moving(Deployed):
         return self.hosts_file
 
     def reshard(self, names, shards, content_shards=0):
-        """Steps 1 and 2 of docs/resharding.md."""
+        """Steps 1 and 2 of docs/migrating.md."""
         self.must("reshard", "--shards", str(shards), "--content-shards", str(content_shards), "--hosts", self.list_hosts(names))
         self.shrink()
         self.spread()

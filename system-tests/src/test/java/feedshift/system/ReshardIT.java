@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The commands of docs/resharding.md, on a local cluster. */
+/** The commands of docs/migrating.md, on a local cluster. */
 @Order(SharedCluster.LAST)
 class ReshardIT {
   @Test

@@ -85,8 +85,8 @@ public final class PurgeCommand implements Callable<Integer> {
         if (obstacle == null) {
           patience = Deadline.after(wait.patience());
           progress.show(
-              running.stream().mapToInt(status -> status.path("waiting").size()).sum()
-                  + " logs and stores are left");
+              "logs and stores left: "
+                  + running.stream().mapToInt(status -> status.path("waiting").size()).sum());
         } else if (patience.hasPassed()) {
           throw Failure.failed("the purge is not done, and goes on when it can. " + obstacle);
         } else {

@@ -1,7 +1,9 @@
 # The journal
 
-One entry for each design decision: the problem, the options, what was measured and what went wrong. An
-entry's figures are those of its time. The [docs](../docs/architecture.md) describe the present.
+One entry for each design decision: the problem, the options, what was measured and what went wrong. Each
+entry begins by saying whether it still holds, and its figures are those of its time. The [docs](../docs/architecture.md) describe the present.
+
+Where an entry speaks of the **specification** or of a **floor**, it means the behaviour and the figures that the project set out to reach. The [guarantees](../docs/guarantees.md), the [API](../docs/api.md) and the [performance page](../docs/performance.md) state them.
 
 ## The decisions that hold today
 
@@ -20,9 +22,10 @@ Read these first. Most other entries refine one of them.
 11. **One recorded cluster version** says when new formats and calls may be used: [cluster-version](cluster-version.md).
 12. **The real code runs as whole clusters on one seeded thread,** and a checker judges it by what clients saw: [simulation](simulation.md), [history-checker](history-checker.md).
 
-## Bugs
+## Runs and bugs
 
-The [index of bugs](bugs/README.md) lists, by topic, each bug that was found after release 0.4.0, and [runs-of-0.5.0](runs-of-0.5.0.md) says what the first fixes cost.
+The [index of runs](runs/README.md) lists the measurements and the checks, the newest first.
+The [index of bugs](bugs/README.md) lists, by topic, each bug that was found after release 0.4.0.
 [bugs-of-0.9.1](bugs-of-0.9.1.md), [bugs-of-0.9.2](bugs-of-0.9.2.md) and [bugs-of-0.9.3](bugs-of-0.9.3.md) say which bugs those releases fix, and which they leave.
 
 ## The log
@@ -147,7 +150,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [starved-machines](starved-machines.md) | traffic leaves starved gateways and store copies, and writes have gateways of their own |
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
-| [rehearsal](rehearsal.md) | why row nodes do not read from themselves, and why there is no AOT cache |
+| [rehearsal](rehearsal.md) | a first warm-up that was given up, and why there is no AOT cache |
 | [borrowed-reads](borrowed-reads.md) | a new gateway rehearses a busy one's reads |
 | [dev](dev.md) | `dev` runs three real nodes in one process |
 | [gateway-loops](gateway-loops.md) | several loops for HTTP, and one for each kind of call |
@@ -190,58 +193,19 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [busy-hosts](busy-hosts.md) | bench takes cores from local processes, as busy hosts do |
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
 | [history-checker](history-checker.md) | judging the promises from what clients saw |
+| [package-cycles](package-cycles.md) | no package depends on one that depends on it |
+| [the-manual](the-manual.md) | pages are sorted by their reader, and each alert has one procedure |
 | [review](review.md) | the code, read against what it relies on |
 | [changed-tests](changed-tests.md) | the tests that fixes changed, checked for their strictness |
-| [promises-in-the-docs](promises-in-the-docs.md) | where the docs promised less than the contract, or disagreed |
+| [promises-in-the-docs](promises-in-the-docs.md) | where the docs promised less than the specification, or disagreed |
 | [leads-on-pairing](leads-on-pairing.md) | suspected faults of the two sides that needed no fix |
 | [seen-once](seen-once.md) | failures that were never explained, and the tries to repeat them |
 | [limits-of-0.9.2](limits-of-0.9.2.md) | which of the stated limits are bugs, and the fixes left to try |
 | [one-node](one-node.md) | one node of each role is measured at its full-scale size, among stand-ins |
 | [cold-start](cold-start.md) | reads in a cluster's first seconds were slow on a starved machine |
-| [final-check](final-check.md) | the promises, checked again on fresh seeds |
 | [load-generator](load-generator.md) | the right answers are regenerated from the seed |
 | [bench-plays-faults](bench-plays-faults.md) | the benchmark plays faults in mid-move, and its final check reads from the stores |
 | [shapes](shapes.md) | workloads that are harder than the standard one, and how 0.1.0 failed on them |
 | [other-calls](other-calls.md) | every other call, at two sizes |
 | [peers](peers.md) | a comparison in which each doubt goes to the peer |
 | [baseline](baseline.md) | the commit that later ones are compared with, and its figures |
-| [full-scale-runs](full-scale-runs.md) | every run of 0.1.0 on separate machines, and what each one broke |
-| [figures-of-0.1.0](figures-of-0.1.0.md) | its best run at full scale, and its run on a thousand machines |
-| [figures-of-0.2.0](figures-of-0.2.0.md) | its figures at full scale and on one machine |
-| [figures-of-0.3.0](figures-of-0.3.0.md) | its figures on one machine, on twenty, and for one node |
-| [figures-of-0.4.0](figures-of-0.4.0.md) | its figures at full scale |
-| [runs/full-run-of-0.9.0](runs/full-run-of-0.9.0.md) | 0.9.0 at full scale, with a partition and an emptied log node |
-| [runs/box-runs-of-0.9.0](runs/box-runs-of-0.9.0.md) | its runs on one machine, where the move is slower than 0.8.0's |
-| [runs/box-runs-of-0.12.0](runs/box-runs-of-0.12.0.md) | the moves on one machine on the way to 0.12.0, also with no throttle, a dead node and starved ones |
-| [runs/five-hundred-machines](runs/five-hundred-machines.md) | three fifths of the full scale on one-core machines, and why its pages, writes and move missed |
-| [runs/faults-of-0.9.0](runs/faults-of-0.9.0.md) | fault runs on the way to 0.9.0 |
-| [runs/relays-derive-beside-0.8.0](runs/relays-derive-beside-0.8.0.md) | new row nodes beside 0.8.0's |
-| [runs/what-holds-the-fetch](runs/what-holds-the-fetch.md) | six moves on 6, 12 and 24 row machines a side, some with starved ones |
-| [runs/the-write-path-at-full-scale](runs/the-write-path-at-full-scale.md) | what holds a load, an acknowledgement, and twice the peak |
-| [runs/what-a-log-machine-spends](runs/what-a-log-machine-spends.md) | what syncs, packets and merges cost a log machine |
-| [runs/the-stall-after-an-eviction](runs/the-stall-after-an-eviction.md) | two wrong guesses, and what load machines add |
-| [runs/full-run-of-0.8.0](runs/full-run-of-0.8.0.md) | 0.8.0 at full scale, with a partition and a repair |
-| [runs/box-runs-of-0.8.0](runs/box-runs-of-0.8.0.md) | its runs on one machine, beside 0.7.0 |
-| [runs/faults-of-0.8.0](runs/faults-of-0.8.0.md) | an independent test of its changes under faults |
-| [runs/what-a-page-waits-for](runs/what-a-page-waits-for.md) | each part of a page timed alone at the full rates, and why there are no leases |
-| [runs/where-a-move-spends-its-cores](runs/where-a-move-spends-its-cores.md) | profiles of a move and a load on separate machines |
-| [runs/box-runs-of-0.7.0](runs/box-runs-of-0.7.0.md) | three runs of 0.7.0 on one machine, beside 0.6.1 |
-| [runs/first-trial-of-the-hot-set](runs/first-trial-of-the-hot-set.md) | the first run of 0.7.0's design at full scale |
-| [runs-of-0.6.1](runs-of-0.6.1.md) | every run of 0.6.1 on one machine, beside 0.6.0 |
-| [runs/checks-of-0.12.0](runs/checks-of-0.12.0.md) | an independent test of 0.12.0 under faults, and of what 0.11.0 had left unchecked |
-| [runs/checks-of-0.11.0](runs/checks-of-0.11.0.md) | an independent test of 0.11.0 under faults, and of what 0.10.0 had left unchecked |
-| [runs/checks-of-0.10.0](runs/checks-of-0.10.0.md), [runs/second-check-of-0.10.0](runs/second-check-of-0.10.0.md) | two independent tests of 0.10.0's fixes, and what they did not reach |
-| [runs/cost-of-0.10.0](runs/cost-of-0.10.0.md), [runs/ci-of-0.10.0](runs/ci-of-0.10.0.md) | its runs on one machine beside 0.9.3, and its CI runs |
-| [runs/where-the-time-goes-in-0.10.0](runs/where-the-time-goes-in-0.10.0.md) | each stage of a move at full scale against its limit, and why the last machines were last |
-| [runs/where-the-time-goes-in-0.11.0](runs/where-the-time-goes-in-0.11.0.md) | the same after the quorum, the packed files and the second list copy, and what still stands in the way |
-| [runs/where-the-time-goes-in-0.12.0](runs/where-the-time-goes-in-0.12.0.md) | two runs on 24 row machines a side, and a lost zone, a power cut and a partition at the full rates |
-| [runs/ci-of-0.12.0](runs/ci-of-0.12.0.md) | the stages of CI before 0.12.0, and three scripts that failed on a busy host |
-| [runs/ci-of-0.11.0](runs/ci-of-0.11.0.md) | its CI runs, and what they found |
-| [promises-of-0.6.1](promises-of-0.6.1.md), [promises-of-0.9.3](promises-of-0.9.3.md) | each promise, how it was checked, and the result |
-| [runs-of-0.6.0](runs-of-0.6.0.md) | every run of 0.6.0 on one machine, beside earlier releases |
-| [runs-of-0.4.0](runs-of-0.4.0.md) | every run of 0.4.0, and the checks of its promises |
-| [runs-of-0.3.0](runs-of-0.3.0.md) | every run of 0.3.0 on one machine, and the check of its promises |
-| [runs-of-0.3.0-separate](runs-of-0.3.0-separate.md) | its run on separate machines |
-| [runs-of-0.2.0](runs-of-0.2.0.md) | every run of 0.2.0 on separate machines |
-| [throttle-runs](throttle-runs.md) | the runs for the throttle's repair, and what it costs a move |
-| [box-runs](box-runs.md) | every run at `box` scale, and what stalls a move on one disk |

@@ -1,5 +1,7 @@
 # The archive is owned by a key that no disk holds
 
+Current.
+
 ## The problem
 
 Erasure overwrites archived objects under their own keys. A copy of a cluster has the same keys as its original, so a drill that deletes and purges destroys the original's posts.

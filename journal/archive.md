@@ -1,5 +1,7 @@
 # The archive
 
+Current. Since then, [erasure](erasure.md) overwrites objects, and an emptied replica [adopts its old ones](join-first.md).
+
 ## The problem
 
 The log grew on local disks for ever, and so did control's. An archive is slower and less reliable than a disk, and the log's readers ran on

@@ -3,7 +3,7 @@
 Baseline: 9171f172b348c2741bb5524839a836584255bbf7
 
 This is the tag `baseline`: the first commit that was shown to pass `bin/test` and to end `small` and `box`
-with no wrong answer. [box-runs.md](box-runs.md) has its three `box` runs. `bench --scale small --seed 77` moved
+with no wrong answer. [box-runs.md](runs/box-runs.md) has its three `box` runs. `bench --scale small --seed 77` moved
 1,283,865 entries in 5.0 s, with a worst page p99 of 9.0 ms and none of 185,855 answers wrong.
 
 **The tag has moved twice.** efe2702 never finished a `box` run with no wrong answer, and e4d048b turned out
@@ -11,7 +11,7 @@ to fail its own tests. Either would have flattered later commits.
 
 ## The second choice, e4d048b
 
-At `box` scale, on a 32-core AMD EPYC virtual machine with one disk. [box-runs.md](box-runs.md) has the
+At `box` scale, on a 32-core AMD EPYC virtual machine with one disk. [box-runs.md](runs/box-runs.md) has the
 commands, the other figures and the later commit's runs.
 
 | seed | entries | move | page p99, worst 10 s | ack p99: before, move | refused writes | wrong |

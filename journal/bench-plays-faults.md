@@ -1,5 +1,7 @@
 # The benchmark plays faults itself
 
+Current.
+
 ## The problem
 
 The workload has floors for a lost machine and for a partition, and nothing measured them. `chaos` checks answers under light traffic, and the one partition at full rates was cut by hand.

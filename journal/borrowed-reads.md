@@ -1,5 +1,7 @@
 # A new gateway rehearses a busy one's reads
 
+Current, but after an outage of a whole data center a gateway [rehearses for 2 s at most](power-cut.md).
+
 ## The problem
 
 A gateway [called itself 1,000 times](bugs/first-reads-of-a-cluster-are-slow.md) before it was ready. Those calls name made-up users, whose feeds are empty. So the code that gathers, fills and writes a page first ran on a client's time.

@@ -1,5 +1,7 @@
 # The bugs of 0.9.0, and what 0.9.1 does about them
 
+A record of that release. The [known issues](../docs/known-issues.md) say which bugs are open today.
+
 Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHANGELOG.md). This page lists the rest. [What the fixes cost a move](runs/cost-of-0.9.1.md) has a page of its own.
 
 ## The unreleased 0.10.0

@@ -1,5 +1,7 @@
 # What 0.9.2 does about the bugs of 0.9.1
 
+A record of that release. The [known issues](../docs/known-issues.md) say which bugs are open today.
+
 Each fixed bug has a file in [bugs](bugs), and a line in the [changelog](../CHANGELOG.md). This page lists the rest. The README's [known issues](../docs/known-issues.md) name their tests.
 [What the fixes cost](runs/cost-of-0.9.2.md), [the fault runs](runs/faults-of-0.9.2.md) and [the stated limits](limits-of-0.9.2.md) have pages of their own.
 

@@ -1,5 +1,7 @@
 # A store's time goes to cache misses, so it takes them in batches
 
+Current for the batches. The path of live events has [since been rebuilt](live-events.md).
+
 Small benchmarks fit the processor's cache, and showed a flat profile. So I built one row node's work at full
 size, in a throwaway program: all 46M headers, and 2 of the 45 shards of the full history, then live cuts of
 30,000 events. Nearly every hot line was a read of a random place, at about 200 ns each.

@@ -1,7 +1,9 @@
 # Catching up after a partition or a restart
 
-In [run 6.4](full-scale-runs.md) the two sides needed 9 and 13 s for a minute's backlog of 9M events, against the
-promised 10. That run was not profiled, so I measured the parts. With the change below, [run 8](full-scale-runs.md#run-8-766e8eb-seed-35) took 9.1 and 9.3 s, and overloaded one side.
+Current. [Backlogs](backlogs.md) adds a slow start, and [power-cut](power-cut.md) a higher priority after an outage.
+
+In [run 6.4](runs/full-scale-runs.md) the two sides needed 9 and 13 s for a minute's backlog of 9M events, against the
+promised 10. That run was not profiled, so I measured the parts. With the change below, [run 8](runs/full-scale-runs.md#run-8-766e8eb-seed-35) took 9.1 and 9.3 s, and overloaded one side.
 
 | part | cost | how I know |
 | --- | --- | --- |

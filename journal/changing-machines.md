@@ -1,5 +1,7 @@
 # Changing machines
 
+Current. [Log seats](log-seats.md) and [zones](zones.md) add to it.
+
 A node's number is its place in the cluster file, and everything was computed from that list: Raft members,
 list nodes and row replicas. Adding one row node would have moved most shards at once, at a different moment on
 each node that read the file.

@@ -1,5 +1,7 @@
 # One cluster version
 
+Current.
+
 ## The problem
 
 Every release promised a rolling upgrade from all releases since 0.2.0. The handshake had one version for all of them, so each feature that an old node would misread found out by itself who its peers were.

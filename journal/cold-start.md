@@ -1,6 +1,6 @@
 # Slow reads in a cluster's first seconds
 
-The fault [was fixed later](bugs/first-reads-of-a-cluster-are-slow.md). It needs cold processes and a starved machine, and 0.3.0 has it too.
+No longer current. The fault [was fixed later](bugs/first-reads-of-a-cluster-are-slow.md). It needs cold processes and a starved machine, and 0.3.0 has it too.
 
 `chaos --seed 1469725491` on 7dd7552 broke "reads served" 12 times, on a machine with a load average of over 50. All twelve reads began in the first 2.6 s of traffic, took 1.0 to 1.4 s, and were answered rightly.
 

@@ -2,7 +2,7 @@
 
 Current for the retreat. Its waves are replaced by [shadow-reads](shadow-reads.md).
 
-In the [third full-scale run](full-scale-runs.md) the east gave all 45 shards to a row store that could not carry
+In the [third full-scale run](runs/full-scale-runs.md) the east gave all 45 shards to a row store that could not carry
 them, and pages took over 4 s until the run ended. The guard had five holes:
 
 - Waves came every 0.3 s, sooner than a slow call could end and be reported.

@@ -1,5 +1,7 @@
 # Cuts and epochs
 
+Current for the cuts and the epochs. The throttle has since been replaced by [one flow control](flow-control.md) and [idle threads](idle-move.md).
+
 Control makes up to 20 cuts a second for as long as the cluster lives, and it must change a shard's
 store without a wrong answer, whoever dies or wakes meanwhile. Most choices here were settled by
 counter-examples. The figures come from one run of the decision classes alone on a shared 32-core

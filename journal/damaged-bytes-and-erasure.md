@@ -1,5 +1,7 @@
 # Damaged bytes that no log needs are zeroed
 
+Current.
+
 ## The problem
 
 A pass finds texts by reading records. Where a record fails its checksum, it cannot tell whose text the bytes are. A replica repairs its own files from a peer, but nobody repairs a drained node's objects, or a log that a refill has set aside.

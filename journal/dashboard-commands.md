@@ -1,5 +1,7 @@
 # A dashboard command does only what it showed
 
+Current, but for its last paragraph, which concerns release 0.2.0.
+
 A command's effect depends on the shard's state. With the dialog for Start open on an idle shard, a colleague started that
 shard with a hold. Going ahead then lifted the hold, and the shard cut over. Release 0.2.0 had fixed the list of shards at
 the click, but not their states.

@@ -1,9 +1,11 @@
 # Machine code that is discarded when it is needed most
 
+Current.
+
 ## How we knew
 
 On separate machines, pages and acks were both slow for a second or two when the list nodes stopped, although neither uses them by then. It gave
-the worst window of [run 7](full-scale-runs.md), and I had blamed the emptied page cache.
+the worst window of [run 7](runs/full-scale-runs.md), and I had blamed the emptied page cache.
 
 The optimizing compiler leaves out each branch that has not been taken yet. When one is, the method is discarded, and runs slowly until it is compiled again. A move is a series
 of such firsts. With `-Xlog:deoptimization=debug,jit+compilation=debug`, these optimized methods were discarded in one second:

@@ -1,5 +1,7 @@
 # Erasing deleted texts
 
+Current. [The archive's key](archive-owner-key.md) and [damaged bytes](damaged-bytes-and-erasure.md) add to it.
+
 ## The problem
 
 Up to 0.7.0, a deleted text stayed on six log replicas, in their archives and in every export, for ever. A team that must honour a request

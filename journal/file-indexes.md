@@ -1,8 +1,10 @@
 # Each row file has a hash index, which is built before anything reads it
 
+Current. [Short-cache](short-cache.md) changes what gives way first.
+
 ## The problem
 
-At full scale, 0.2.0's row nodes [could not carry the reads](runs-of-0.2.0.md). Its [cell cache](memory-budget.md) was filled by reads, so it was empty at a cutover.
+At full scale, 0.2.0's row nodes [could not carry the reads](runs/runs-of-0.2.0.md). Its [cell cache](memory-budget.md) was filled by reads, so it was empty at a cutover.
 A page makes 172 lookups, each in about nine runs: 1,580 filter probes, and 404 system calls when no cell is cached. That cost about 1,100 µs, where the model had
 promised 118 at 99% hits. The model was wrong: a team of row nodes reads a post about 11 times, so 9% of the lookups of posts must miss. After 20,000 pages the cache had 45% hits.
 `box` had hidden this, since there each post is read 16 times as often.
@@ -25,14 +27,14 @@ Filling the old cache is as quick, but takes 30 s of CPU against 3 to 6, and kee
 
 ## What I built
 
-The index, with these departures from the study's prototype. I reasoned the first three out, and did not measure them against it.
+The index, with these departures from an earlier prototype. I reasoned the first three out, and did not measure them against it.
 
 - **No mappings.** Once the index and the summaries are in the node's own memory, a page reads a file only for its feed's row and a few old posts. A mapped read saves
   about a microsecond on each. But it can fault, which stops the JVM's safepoints for as long as the disk takes, and it reports damage as an `InternalError`. It also needs a guess at what is
   resident. `preadv2` knows, and every block that comes from the file is checked again. So five of the prototype's traps do not arise.
 - **No change of format.** Likes in the post's cell, and a table for authors, would make every copy rebuild. In `bench node` the lookups are now a third of a page's cost, and
   the two would save under a third of that.
-- **No index on memory runs.** The study found that building it costs what it saves.
+- **No index on memory runs.** That prototype showed that building it costs what it saves.
 - **One budget for the node, and no eviction.** Each part of a file's cache is a range whose start is the most useful: an index has its slots first, and then its records by age.
   So giving way is one `madvise`, and a reader checks one stamp. All files are filled to one level of rank and age.
 

@@ -119,7 +119,7 @@ Lag is the age of the oldest unapplied cut, so it shows half of a backlog that g
 nothing between two large cuts. That is why the first target was too high.
 
 That model has no noise, and its mirror takes no time. On real machines the history then loaded at half of 0.1.0's rate, with idle
-stores, because the mirror's ordinary transit counted as a backlog. It no longer does; [the runs](runs-of-0.2.0.md) have the rest.
+stores, because the mirror's ordinary transit counted as a backlog. It no longer does; [the runs](runs/runs-of-0.2.0.md) have the rest.
 On a model with noise and a far side five times slower, events then took up to 3.9 s to apply there. A slower-learning variant, with a target of 200 ms,
 kept that to 2.0 s, but needed looser bounds on the plain model and never ran on real machines, so it was not taken.
 

@@ -1,7 +1,9 @@
 # Stale answers under overload
 
-`bench` counted posts that were not visible within 3 s, at [box scale](box-runs.md) and in two
-[trials at full rates](full-scale-runs.md). A probe is wrong only if a read that *began* over 3 s after the
+Current.
+
+`bench` counted posts that were not visible within 3 s, at [box scale](runs/box-runs.md) and in two
+[trials at full rates](runs/full-scale-runs.md). A probe is wrong only if a read that *began* over 3 s after the
 acknowledgement got 404, so these were stale answers, not slow ones or 503s. A gateway checked its cut only against
 its own log, which leaves the other data center.
 

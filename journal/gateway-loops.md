@@ -1,5 +1,7 @@
 # Several loops for HTTP, and one for each kind of call
 
+Current. A gateway with two cores now serves HTTP on both.
+
 A four-core gateway served on one loop, since [only calls from one loop share packets](packets.md). With one event in each
 request, that loop was full while three cores idled: page p99 was 161 ms at `box` size. A loop for every two cores gave 12.5 ms
 there, but would double the packets on separate machines.

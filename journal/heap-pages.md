@@ -1,5 +1,7 @@
 # The heap gets its pages ahead of use
 
+Current.
+
 In a `box` move the machine spent 7 to 9 cores in the kernel, against 2 before it, and took up to 860,000 page
 faults a second. Row nodes needed up to 501 ms to reach a safepoint. They were growing into heaps that they
 had never touched.

@@ -1,5 +1,7 @@
 # Checking a history from the outside
 
+Current.
+
 The promises speak of sets: an answer is a function of the events its state includes. A client never
 sees that set, only pages and counter values, and some writes have no known outcome.
 

@@ -1,5 +1,7 @@
 # Hubs, and turns at the log
 
+Current.
+
 A one-core machine can take about 4,000 messages a second. `simulation/thousand` counts them on the cluster that `deploy` makes of 1,000 such machines, at the
 full rates of one data center: 6,400 writes of 23 events, 10,000 pages and 5,000 counter reads a second. Nodes there take no time to work, so it says nothing of latency.
 

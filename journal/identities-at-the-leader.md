@@ -1,5 +1,7 @@
 # Identities are judged at the leader
 
+Current. [Old identities](old-identities.md) are now filed by time.
+
 ## The problem
 
 An event may be sent again at any time, to either data center, and must count once. Counters add, so

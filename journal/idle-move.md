@@ -20,7 +20,7 @@ A study of 21 moves timed every sync, transfer and acknowledgement, and found th
 A C program shows the slow spell with no Feedshift running. The disk takes 7 to 11 GB at 850 MB/s, and then 230 to 600 MB/s with stalls, in which a small sync's p99 goes from 3 ms to 13. We take it for a write cache in the host, which the guest cannot see.
 Meanwhile the row nodes' threads spent 436 s resting and 894 s waiting for their slots.
 
-The study's prototypes set priorities from outside, as root. Settings took turns every second inside one move:
+Earlier prototypes set priorities from outside, as root. Settings took turns every second inside one move:
 
 | scheduling, with no rests and a baseline of 9 ms | ack p99 in the fetch | in the first builds |
 | --- | --- | --- |
@@ -88,7 +88,7 @@ The second series is a9e47e64, which keeps a row node's idle threads and all its
 ### The slow spell
 
 It came in three of the six runs, each time after about 8 GB, even at 280 MB/s. A p99 over a minute is set by its worst 0.6 s, so one spell decides the ratio. The clock alone hardly answers, since it counts one stall as at most four usual transfers.
-The study's C program suffered for 18 s more even at 150 MB/s, so slowing down is not enough. All writes therefore stop for 50 times as long as a stall, up to a second. Pauses are paid from a budget of 2 s for each gigabyte written, so that a disk that always stalls cannot stop a move.
+An earlier prototype in C suffered for 18 s more even at 150 MB/s, so slowing down is not enough. All writes therefore stop for 50 times as long as a stall, up to a second. Pauses are paid from a budget of 2 s for each gigabyte written, so that a disk that always stalls cannot stop a move.
 These constants come from that reasoning, and were not tuned. The pause has not been measured by itself.
 
 ## The result

@@ -1,5 +1,7 @@
 # Imports that drop nothing in silence
 
+Current.
+
 A model tried release 0.9.3 as an adopting team would, and lost data in four ways, mostly with exit code 0. A review found three more faults. They matter more than most, since a saved event is final: a corrected import only gets a conflict.
 
 | input | what 0.9.3 did |

@@ -1,5 +1,7 @@
 # A log replica joins first, and reads its past later
 
+Current.
+
 An emptied log node copied every entry from a peer, uploaded each segment again and built its identity index, and only then entered Raft. So its group had no spare replica for a time that grew with the history.
 
 ## What was built

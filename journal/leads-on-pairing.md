@@ -1,5 +1,7 @@
 # Leads on pairing that needed no fix
 
+A record of release 0.9.2.
+
 These came from readings of release 0.9.2. Each was dismissed by a further reading, and not by a run.
 
 | lead | why it needs no fix |

@@ -1,6 +1,8 @@
 # Which stated limits of 0.9.2 are bugs?
 
-The docs and the journal state limits that excuse a loss, a wrong answer or an outage. This page holds each against the project's brief and its outside contract.
+A record of that release. The [known issues](../docs/known-issues.md) have today's limits.
+
+The docs and the journal state limits that excuse a loss, a wrong answer or an outage. This page holds each against the specification.
 **The verdicts are a model's, by reading.** It wrote none of the code, and ran nothing. It read the docs and the journal, and the code only for rollbacks, mismatches and enabling a view. No fix below has been tried unless its row says so.
 
 [Release 0.9.3](bugs-of-0.9.3.md) has since fixed or tried most of them.
@@ -14,7 +16,7 @@ The K and W numbers come from two lists that were made for 0.9.0, and are not th
 | | what happens | the promise | a fix to try |
 | --- | --- | --- | --- |
 | W13 | After `abandon`, the survivor can show later events without earlier ones. Events with different homes, and an import's files, are promised no order | Visibility abroad may be delayed, but never reordered | [Its file](bugs/abandon-shows-events-past-a-gap.md) finds no fix that also shows every mirrored event. But freshness is promised only while the sides are connected. So let reads stop at the lost side's last whole cut until a refill, and let exports and erasure cover all that was mirrored. A gap after a refill from empty disks is a true loss |
-| W6 | An author can [choose an id](bugs/chosen-ids-make-work-quadratic.md#what-is-left) that gives a post another's refresh mark, and a chain then skips one. Repeats in a busy feed, posts over two minutes late and a 410 are all in the contract | A chain of refreshes shows every post, or gets an error | Key the marks with the cluster's secret, in a new version of `top`, once all gateways know it |
+| W6 | An author can [choose an id](bugs/chosen-ids-make-work-quadratic.md#what-is-left) that gives a post another's refresh mark, and a chain then skips one. Repeats in a busy feed, posts over two minutes late and a 410 are all in the specification | A chain of refreshes shows every post, or gets an error | Key the marks with the cluster's secret, in a new version of `top`, once all gateways know it |
 | K21 | A refresh skips posts in silence if the clocks of the gateway and of control's leader are over 25 s fast. Where those share a machine, that is one clock | The same | Take the earliest clock of all control replicas, and of the other side's. Nothing helps if all are wrong |
 | K12 | A rollback lets an uncompared list copy serve once no row copy has been live for 10 s. It then frees the row copies, which were the only witness | No entry is wrong, whichever store serves it | Wait unless the operator forces it, and keep the row copies until they have been compared |
 | K11 | A copy that goes wrong after its verification serves until someone runs `verify`. A copy from its only sibling is compared only with that one, and a view that is only on the list store with nothing. Before a cutover, a list copy serves on even after a mismatch | The same | Verify at intervals, at the throttle's pace. Let the log decide a mismatch before the cutover too: replay the row copies first, and bar and replay the list copy if they still differ |
@@ -27,7 +29,7 @@ The K and W numbers come from two lists that were made for 0.9.0, and are not th
 | | what happens | the promise | a fix to try |
 | --- | --- | --- | --- |
 | W27 | A cluster from before 0.9.2 can keep texts of up to 7 bytes. For new clusters this [is fixed](bugs/purge-leaves-a-short-text.md), and so is [the count of edits](bugs/erasures-miss-edits.md). `waiting` still counts posts, and not texts | A deleted text leaves every file | Blank the text in place, and keep the hash and the CRC's correction in a file beside the segment. The four forms that were weighed all keep them in the event |
-| W28, K55 | A pass takes a day for each TB, and begins up to 3.5 days after the delete, so over 4.5 TB on one replica miss the deadline. A copy that is built from the archive can keep a text as long as the archive does. A paused move or a damaged unused file holds erasure up without end. Waiting for a node that is away, or for the other side, is in the contract | At most 8 days, or 30 for the archive | Pace a pass by its deadline. Filter replays as exports are filtered. Drop a paused copy once its texts are due |
+| W28, K55 | A pass takes a day for each TB, and begins up to 3.5 days after the delete, so over 4.5 TB on one replica miss the deadline. A copy that is built from the archive can keep a text as long as the archive does. A paused move or a damaged unused file holds erasure up without end. Waiting for a node that is away, or for the other side, is in the specification | At most 8 days, or 30 for the archive | Pace a pass by its deadline. Filter replays as exports are filtered. Drop a paused copy once its texts are due |
 
 ### Outages and delays
 
@@ -48,7 +50,7 @@ The K and W numbers come from two lists that were made for 0.9.0, and are not th
 | --- | --- | --- | --- |
 | W24 | The page p99 was 35 ms in the worst 10 s at full scale, 42 with faults, and 72 on one-core machines | 30 ms | Profile the worst seconds, and size machines with more slack |
 | W12 | The catch-up after a minute's partition at the peak took 13.7 s | 10 s | Make the stores apply a backlog faster, or size them for it |
-| W16 | A cluster's [first reads](bugs/first-reads-of-a-cluster-are-slow.md) take up to 1.6 s on four cores. A 503 during a mismatch is in the contract | Only a cutover delays reads, for at most 1 s | Cheaper cuts, and fewer processes on a small machine |
+| W16 | A cluster's [first reads](bugs/first-reads-of-a-cluster-are-slow.md) take up to 1.6 s on four cores. A 503 during a mismatch is in the specification | Only a cutover delays reads, for at most 1 s | Cheaper cuts, and fewer processes on a small machine |
 | W25 | On four saturated cores, two moves failed 1,120 and 62 calls, against 171 and 0 with 0.6.1 | The move alone fails no call | Repeat the runs, and slow the move while calls fail |
 | W29 | A page that the hot set covers takes a second round of calls with `include=likes` | No further round trip | Keep likes in the hot set, at [the cost that was weighed](optional-views.md#the-hot-set) |
 
@@ -64,7 +66,7 @@ The K and W numbers come from two lists that were made for 0.9.0, and are not th
 | | the limit | the fix |
 | --- | --- | --- |
 | W1 | A replaced machine formed a second majority with a restored peer | [Fixed](bugs/replaced-machine-forms-a-second-majority.md). That file shows why nothing can stop two replaced machines that reach no node that knows |
-| W21 | After a flood in a partition, the other side refused reads for up to 37 s | [Fixed](bugs/catch-up-after-a-flood-is-taken-for-too-slow.md), on the evidence of two runs, so its script is still listed as open. The contract allows 503 in a catch-up that gains too slowly |
+| W21 | After a flood in a partition, the other side refused reads for up to 37 s | [Fixed](bugs/catch-up-after-a-flood-is-taken-for-too-slow.md), on the evidence of two runs, so its script is still listed as open. The specification allows 503 in a catch-up that gains too slowly |
 | W23 | An import of deletes stalled a full list store | [Fixed](bugs/deletes-stall-a-full-list-store.md) |
 
 ## No fix is possible
@@ -82,22 +84,22 @@ The K and W numbers come from two lists that were made for 0.9.0, and are not th
 
 | | the limit | what allows it |
 | --- | --- | --- |
-| K6, W2 | Events are lost with two disks of one group, or with all of their home's disks before they are mirrored | Saved means durable on a majority at home, against crashes, pauses and restarts. The contract provides for events that are lost with their disks |
-| K7 | A side that is wrongly vouched for serves old data, and can take a rival | The contract lets an operator make a side serve that cannot check its disks. By default it gives 503 |
-| K34, W20 | A side that restarts as a whole and cannot reach the other gives 503 until `vouch`, even after `abandon`. For the list store's room in a partition, see W14 | The contract demands that 503 |
+| K6, W2 | Events are lost with two disks of one group, or with all of their home's disks before they are mirrored | Saved means durable on a majority at home, against crashes, pauses and restarts. The specification provides for events that are lost with their disks |
+| K7 | A side that is wrongly vouched for serves old data, and can take a rival | The specification lets an operator make a side serve that cannot check its disks. By default it gives 503 |
+| K34, W20 | A side that restarts as a whole and cannot reach the other gives 503 until `vouch`, even after `abandon`. For the list store's room in a partition, see W14 | The specification demands that 503 |
 | K32, K33, W19 | One dead and one killed replica stop a group, and one partition without a majority stops a side's reads | A fault may cost time. A side that cannot answer rightly and freshly must give 503. [A killed replica cannot prove its votes](replica-states.md#limits) |
-| K37 | A dead or starved list node fails reads until it has replayed, or row copies take over | The brief's list store does not survive a node's loss, and a slow side must give 503 |
+| K37 | A dead or starved list node fails reads until it has replayed, or row copies take over | The specification's list store does not survive a node's loss, and a slow side must give 503 |
 | K48 | A tie between copies stops a shard's reads for a whole replay | A read that cannot be answered rightly gets 503 |
 | K54 | While the archive is down, old events get 503, replays wait and disks fill | A write whose identity cannot be checked gets 503, and is sent again |
 | K56 | An emptied log node leaves its groups no spare while it copies, and a dead one cannot be drained | A node with an empty disk must catch up before it votes. A dead one can be replaced |
-| W5 | Counters never fall only within one side, or with a session. Ratings and totals fall | The contract's rules for readers have that scope, and those two are state and not counters |
+| W5 | Counters never fall only within one side, or with a session. Ratings and totals fall | The specification's rules for readers have that scope, and those two are state and not counters |
 | W8 | Own writes need a viewer, and on the other side a session | The same rules |
-| W9, W11 | A read may get 503 in place of a fresh answer. The other side's outage and the catch-up count as parted, and the 10 s hold only up to the sized peak | The contract's rule on freshness says each of these |
+| W9, W11 | A read may get 503 in place of a fresh answer. The other side's outage and the catch-up count as parted, and the 10 s hold only up to the sized peak | The specification's rule on freshness says each of these |
 | K22 | Someone who pages through likers or followers misses a user whom a further like moves | A list is ordered by the deciding event, a cursor is a place in it, and only one page is one snapshot |
 | K23 | An app that writes to both systems during its copy counts likes twice | It sends two identities, and each counts once. [The guide](bugs/a-live-import-counts-likes-twice.md) no longer leads there |
-| K24 | Rivals that both sides accept both count, and so does an identity that is reused with another time after a billion others | The contract's rules on identity say both |
+| K24 | Rivals that both sides accept both count, and so does an identity that is reused with another time after a billion others | The specification's rules on identity say both |
 | K16 | A text that an edit replaced stays until its post is deleted | Erasure is promised only for deleted posts |
-| K17 | An erased text's hash lets someone test a guess. Texts stay in free blocks, in memory and on replaced machines | The contract keeps a hash, and covers the cluster's files. The way from the log's memory back into files [is closed](bugs/refill-brings-purged-texts-back.md) |
+| K17 | An erased text's hash lets someone test a guess. Texts stay in free blocks, in memory and on replaced machines | The specification keeps a hash, and covers the cluster's files. The way from the log's memory back into files [is closed](bugs/refill-brings-purged-texts-back.md) |
 | K25 | All nodes share one certificate and secret, folders are not encrypted, and `local` has no TLS | Only calls are promised a check, by token. Nothing is promised against someone who holds a node |
-| K26, K27 | The app token acts for anyone, and a `read` token exports every text. A `watch` token sees operators' names and addresses, and up to eight keys of a mismatch | The contract gives the first two those rights. Those names and keys are on the status and the live page, and are no event, feed or counter |
+| K26, K27 | The app token acts for anyone, and a `read` token exports every text. A `watch` token sees operators' names and addresses, and up to eight keys of a mismatch | The specification gives the first two those rights. Those names and keys are on the status and the live page, and are no event, feed or counter |
 | K78 | A gateway of 0.6.1 takes an import that is meant for the other side. A start does not check the dates in `authority` | An event may be sent to either side, and is saved. Nothing is promised of certificates |

@@ -7,7 +7,7 @@ Current. Each of these was a known issue or a complaint. Each proof shows two ru
 **Proof.** Let all row copies of a shard be down, and let its list copy be rebuilt. In one run the list node computes rightly. In the other, a fault behind all checksums changes one value, and the node digests what it holds.
 A digest means something only beside another one, and there is no other, so control has no ground to treat the two runs differently. It must let both copies serve, or neither. Computing a second copy elsewhere would be a witness, which is what is missing.
 
-**Default.** Both serve. Serving neither would leave no way out of dead row nodes, while the contract says that a rollback works from every state. The same node also serves unchecked after any restart before a move.
+**Default.** Both serve. Serving neither would leave no way out of dead row nodes, while the specification says that a rollback works from every state. The same node also serves unchecked after any restart before a move.
 The row copies are kept, and the first that returns is compared. If it differs, the list copy is [barred](trusting-the-list-copy.md).
 
 **Test.** `ServingListCopyTest.aLoneListCopyServesUntilAWitnessSpeaksAgainstIt` plays both runs. It replaces a test that was expected to fail.
@@ -37,7 +37,7 @@ While a second move has both stores, one shard's verification is every shard's, 
 
 **Proof.** A write is acknowledged once two of three replicas have it. In one run, two replicas acknowledge a like and die before any other node hears of it. In the other, they die just before the like arrives.
 All nodes that are left have heard the same in both. Three seconds later, an answer without the like breaks the promise of freshness in the first run, and no node could give one with it. The actor is unknown, and may have liked any post, so this holds for every page and for a post's counters.
-It holds for any system in which a majority acknowledges. `Feedshift-Behind` is no way out, since the contract promises freshness in an event's home always.
+It holds for any system in which a majority acknowledges. `Feedshift-Behind` is no way out, since the specification promises freshness in an event's home always.
 
 The proof does not cover the few reads that depend on one actor alone, such as whether a user follows another. They stop too, since a gateway has one test of freshness for all reads.
 

@@ -1,6 +1,6 @@
-Partly outdated: [a refill now begins at its source](refill-begins-at-its-source.md).
-
 # Whose data is this, and how a lost data center comes back
+
+Partly outdated: [a refill now begins at its source](refill-begins-at-its-source.md).
 
 Tried from outside, 0.1.0 answered from data that it had no reason to trust. An east whose folders were put back served
 old counts and a deleted post. A wiped west that was started with `--new-cluster` acknowledged writes that never left it.

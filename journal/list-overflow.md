@@ -4,7 +4,7 @@ Current. It adds to [list-budget](list-budget.md), and closes [full-list-store-r
 
 ## The problem
 
-The brief says that the move never refuses a write. But a team starts the move because its list store is filling, and a full one refused all writes until its first shard had cut over.
+The specification says that the move never refuses a write. But a team starts the move because its list store is filling, and a full one refused all writes until its first shard had cut over.
 With a steady writer on a local cluster, release 0.9.3 refused 251 of 471 writes in such a move.
 
 We had called that unavoidable: a store with no byte left must refuse the event, go stale or drop data. That argument was wrong, since it missed the node's disk.

@@ -1,5 +1,7 @@
 # Live events: outlines of followers, and a memtable
 
+Current.
+
 ## The problem
 
 At 300,000 events a second, a copy of the data cost the row nodes of 0.6.1 about 3.3 cores, and the list nodes 2.7. An estimate of the least work gives 0.28.

@@ -1,5 +1,7 @@
 # Knowing the right answer without keeping the events
 
+Current. A starved load machine now [passes its share on](starved-load-machines.md).
+
 A full run sends 748M history events and about 200M live ones, from several machines. The final check needs
 exact answers. Keeping even 16 bytes an event would be 15 GB, spread over machines that would have to swap it.
 

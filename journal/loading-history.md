@@ -1,6 +1,6 @@
 # Loading a history
 
-The changes here still hold. [A later run](runs/the-write-path-at-full-scale.md#what-holds-a-load) has what bounds a load now, and why the two sides differ.
+Current. The changes here still hold. [A later run](runs/the-write-path-at-full-scale.md#what-holds-a-load) has what bounds a load now, and why the two sides differ.
 
 An import sends as fast as it is taken, so it finds the slowest stage, and tests whether the stages
 before it slow down in time. The slowest is the list node.

@@ -1,5 +1,7 @@
 # Adding and draining log nodes
 
+Current.
+
 A partition's three replicas were computed from the list of log nodes, so that list was fixed for life. The only way to more log disk or CPU was an export into a new cluster.
 
 ## Raft's members never change

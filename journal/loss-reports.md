@@ -1,5 +1,7 @@
 # The 409 itself goes to the batcher
 
+Current.
+
 A batcher keeps a loss in a user's tokens until that user has had a 409. If another process got it, the app calls `noteLossHeard`. In 0.9.3 that call took only the refused token, and the client [repeated the read](bugs/note-from-another-process-hides-a-deeper-loss.md) to learn which restore the 409 was about.
 A note that came after a second restore learned the wrong one, and hid what that restore had lost. `BatcherTokensTest` showed it.
 

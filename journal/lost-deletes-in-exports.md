@@ -1,5 +1,7 @@
 # A lost delete is a line of only one export
 
+Current.
+
 After both sides go back to old disks, the archive can hold an erased post whose delete the log has lost. The log [saves that delete again](bugs/erased-post-outlives-its-delete.md) when something reads the post. If an export is that reader, the delete lies past its cut.
 Release 0.9.3 wrote it into the export anyway, so that the export could be imported, and the next `--since` had it again. `export_repeats_an_implied_delete` showed that.
 

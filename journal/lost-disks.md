@@ -1,5 +1,7 @@
 # When two disks of a group lose saved events
 
+Current. Such a data center now comes back by a [refill](lineage-and-refill.md).
+
 The [restart rule](restart-rule.md) survives one lost disk. With two, the group went on from the third. If that one
 was behind, it handed out offsets that the other data center had already mirrored with other events, and nothing noticed.
 

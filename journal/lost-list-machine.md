@@ -1,6 +1,6 @@
 # A list machine that is lost, or full, in mid-move
 
-Since 0.11.0, this concerns only shards that have no [spare list copy](spare-list-copies.md).
+Current. Since 0.11.0, this concerns only shards that have no [spare list copy](spare-list-copies.md).
 
 ## The problem
 

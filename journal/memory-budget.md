@@ -1,5 +1,7 @@
 # One cache outside the heap holds summaries and merged cells, and the page cache holds blocks
 
+No longer current. Since 0.3.0, [each row file has a hash index](file-indexes.md), and reads do not fill the cache.
+
 ## The problem
 
 A row node kept every filter and block index on its heap, and [cached whole segments](row-cache.md) there too. So memory

@@ -1,6 +1,6 @@
 # A move that does less
 
-[A later entry](move-without-idle-cores.md) goes on from here, and has what is left today. With each row node's share as at full scale, a move [took 133 s where 0.7.0 took 159](#sorting-while-the-changes-arrive), in one run. The floor is 120 s.
+Partly outdated. [A later entry](move-without-idle-cores.md) goes on from here, and has what is left today. With each row node's share as at full scale, a move [took 133 s where 0.7.0 took 159](#sorting-while-the-changes-arrive), in one run. The floor is 120 s.
 [A shared clock](idle-move.md) has since replaced the time slots. At `box` they took 68 to 99 s, where the floor is 60, and missed the ack ratio of 1.25. The sections up to the time slots describe the work for 0.7.0.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A move waits only for the copies that it needs
 
+Partly outdated. A shard now [cuts over on two copies](third-copy.md), and a lost list node's shards [move first](lost-list-machine.md).
+
 Two runs showed a move waiting for no good reason. On 1,000 machines each shard waited for the slowest of 30 row copies. At full scale a list machine restarted in mid-move, and its
 shards stayed in `verifying` for about 50 s after all others had moved, failing their reads, though their row copies were live.
 

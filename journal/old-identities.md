@@ -1,5 +1,7 @@
 # Old identities are filed by time
 
+Current.
+
 ## The problem
 
 Every event asks whether its identity is known, so the index kept a filter for every identity ever saved. That is

@@ -1,5 +1,7 @@
 # Old short texts cannot be erased in place, so the cure is a new cluster
 
+Current.
+
 ## The problem
 
 An event is erased in place. It keeps its length, its CRC-32C and its content hash, which takes 12 bytes. Releases before 0.9.2 could save a post with long ids and a text of up to 7 bytes without that room.

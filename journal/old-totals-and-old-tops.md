@@ -1,5 +1,7 @@
 # What old releases leave behind: wrong totals and tops without a salt
 
+Current.
+
 Two known issues of 0.9.3 came from state that an older release had made, and that the newer one went on trusting.
 
 ## Totals

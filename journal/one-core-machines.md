@@ -1,5 +1,7 @@
 # What did not fit one core and 4 GiB
 
+Current.
+
 [Split shards](split-shards.md) and [hubs](hubs.md) were built for a thousand small machines, but for six releases only the simulation ran them, and nobody ran that again.
 Before [trying them on real machines](runs/five-hundred-machines.md), I went through each role's memory, disk, messages and CPU on 488 machines a side.
 

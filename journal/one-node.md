@@ -1,5 +1,7 @@
 # Measuring one node at its full size
 
+Current.
+
 0.2.0 passed every run of `box`, and then failed at full scale: a page on the row store cost ten times what its model said. A `box` node holds
 so little that every cache hits. So we needed a node with its real data on one machine, and a way to compare releases while the stores were being rewritten.
 
@@ -26,7 +28,7 @@ Cuts stop while pages are read. That gives the model one cut to answer for, and 
 
 ## What it showed
 
-On a shared AMD EPYC. The studies had called the stores directly, with no network.
+On a shared AMD EPYC. Earlier prototypes had called the stores directly, with no network.
 
 | 0.2.0 | studies | `bench node`, two runs |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # One page for two data centers
 
+Current.
+
 The admin API acts on a gateway's own data center, but an operator moves both and wants one page.
 
 ## How the page reaches the other side

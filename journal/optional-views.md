@@ -1,5 +1,7 @@
 # Adding tables to a cluster that serves
 
+Current. Views have since got [a secret key](keyed-views.md).
+
 Apps need "did I like this", who likes a post, who follows a user, and totals that fall. All need new tables, over the whole history, in clusters that already run. [The views' page](../docs/views.md) describes what was built.
 
 ## Where the new tables go

@@ -1,5 +1,7 @@
 # Everything else that users call
 
+Current for the method. Its figures are those of releases 0.1.0 and 0.2.0.
+
 The benchmark's feeds are short and its posts spread out. `bench calls` tries the opposite. All runs
 were on 8 cores of a shared machine whose load stood between 40 and 80, so only large gaps count.
 

@@ -1,5 +1,7 @@
 # Budgets for connections, reads and answers
 
+Current.
+
 ## The problem
 
 On a local cluster with 4.5 GB of heap, release 0.1.0 failed under four ordinary loads:

@@ -41,7 +41,7 @@ A row node on a log node's machine times ten small synced writes in each quarter
 A threshold from the fastest sync would not do: on a busy machine the fastest took 0.3 ms and the median 2 to 3, with no move.
 
 A busy disk stalls in bursts. Lowering the pace at each stall and recovering ever faster stalled 3.5% to 6.7% of periods in the tests' model, where under 3% is asked, because it overshot between stalls.
-Stalls are therefore a debt, which time must pay before the pace rises. Its constants come from that model. On a real machine [acks came out worse than with the old pace](runs-of-0.4.0.md#one-machine), and the move took half as long.
+Stalls are therefore a debt, which time must pay before the pace rises. Its constants come from that model. On a real machine [acks came out worse than with the old pace](runs/runs-of-0.4.0.md#one-machine), and the move took half as long.
 
 Resting threads does not bound what they have queued in the disk, so a node's bulk transfers now [take turns](bugs/move-slows-acknowledgements.md#fix).
 

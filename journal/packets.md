@@ -1,5 +1,7 @@
 # Packets are the cost, so a busy loop lets its calls share them
 
+Current. [Fewer-messages](fewer-messages.md) goes on from here.
+
 ## How we knew
 
 The first rehearsal ran on 8 virtual machines (commit b6ff164; 12,000 events and 1,200 pages a second).

@@ -1,5 +1,7 @@
 # A page has a budget, and readers pay for a merge
 
+Current.
+
 ## The problem
 
 An unfollow is one marker and a delete one removal, so their entries stay in the row until a merge meets them. A reader who had followed and left 3,000 authors of 250 posts
@@ -10,7 +12,7 @@ had an empty page that took 67 to 544 ms, on the network thread. Eight such clie
 
 | option | against |
 | --- | --- |
-| stop at the budget, and return a short page | the contract promises full pages |
+| stop at the budget, and return a short page | the specification promises full pages |
 | send long reads to the disk readers, as before | there are 32 of them, so they take every core, and cold reads wait behind them |
 | a queue at the gateway | it cannot know that a row is full of void entries, and each gateway would have its own |
 | **one long read at a time on each store node, with 16 places** | a reader of over 256 shared rows gets 503 while others abuse that node |

@@ -48,6 +48,6 @@ Each ran for 12 s on a loaded cluster, between slots with the defaults. The nois
 
 A page crosses the network three times, and each crossing passes two single-threaded tunnel stages on both machines. On a gateway they are 60% busy. A page also waits for the slowest
 of five content nodes, and with one list copy those have no stand-in, so a host that withholds one of them sets the p99. Ten list nodes therefore keep a second copy of the content.
-[The full runs](runs-of-0.4.0.md) had one and two. The row store's tail is not cured: its p99 was 122 ms there, and bare messages took 31 to 37. The next design to try is fewer content nodes to a page.
+[The full runs](runs/runs-of-0.4.0.md) had one and two. The row store's tail is not cured: its p99 was 122 ms there, and bare messages took 31 to 37. The next design to try is fewer content nodes to a page.
 
 A small history is no rehearsal for latency. With a fifth of the data at full rates, feeds are five times as dense, and a quarter of all pages read their row twice for their `top`.

@@ -1,5 +1,7 @@
 # Measuring against the peers
 
+Current for the method. [The manual's page](../docs/peers.md) has the figures that stand.
+
 The goal was ratios that someone who likes Redis, Cassandra or RocksDB would accept. So each doubt
 went the peer's way, and every page that any side returned was compared with a model.
 [docs/peers.md](../docs/peers.md) has the method and the current figures.

@@ -1,5 +1,7 @@
 # Feed entries are ordinals into a post directory on every store node
 
+No longer current. Since 0.3.0, [feed entries stand alone](standalone-entries.md).
+
 ## The problem
 
 A page needs each entry's time, id, author and restaurant. The restaurant matters: its counters live on

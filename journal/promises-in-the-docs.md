@@ -1,7 +1,9 @@
 # Where the docs promised less, or disagreed
 
+A record of release 0.6.0. The [guarantees](../docs/guarantees.md) are today's.
+
 A model that wrote none of the code listed 51 such places in release 0.4.0. This is their state in 0.6.0. **Open** is in the README's known issues.
-A **limit** is one that the docs state, and that no design avoids or the contract allows.
+A **limit** is one that the docs state, and that no design avoids or the specification allows.
 
 | | the docs said | state |
 | --- | --- | --- |
@@ -13,11 +15,11 @@ A **limit** is one that the docs state, and that no design avoids or the contrac
 | W6 | a starved list machine fails its side's reads | open: only the benchmark shows it |
 | W7 | shards wait for a lost list copy, for up to 30 s | limit: the list store does not survive a node's loss |
 | W8 | events are lost with two disks, or a whole home | limit |
-| W9 | own writes need a viewer and the same side | limit: the contract's rule |
-| W10 | a catch-up may be behind, and says so | limit: the contract's rule |
-| W11 | no order across homes; a refill reorders actors | the first is the contract's rule, and the second [is fixed](bugs/refill-reorders-actors-abroad.md) |
+| W9 | own writes need a viewer and the same side | limit: the specification's rule |
+| W10 | a catch-up may be behind, and says so | limit: the specification's rule |
+| W11 | no order across homes; a refill reorders actors | the first is the specification's rule, and the second [is fixed](bugs/refill-reorders-actors-abroad.md) |
 | W12, W28 | never backward holds within a side, and not after a wrong `vouch` | limit |
-| W13 | rival contents both count | limit: the contract's rule |
+| W13 | rival contents both count | limit: the specification's rule |
 | W14 | shards cut over together | limit: each has its own epoch, and `--shards` moves them one by one |
 | W15 | full scale is one run, and 1,000 machines are simulated | still so, and the docs say it |
 | W16 | a side that restarts as a whole waits for the other | limit: the other choice is a wrong answer |
@@ -38,7 +40,7 @@ A **limit** is one that the docs state, and that no design avoids or the contrac
 | W34 | a log node refuses a foreign folder | limit: the other choice is a wrong answer |
 | W35 | a restarted replica needs both peers | limit |
 | W36 | a repeat that needs the archive can get 503 | [fixed for a change of leader](bugs/write-that-needs-the-archive-fails-at-a-change-of-leader.md), and a limit while the archive is down |
-| W37 | a catch-up may take 9 s, or 10 | 9, as in the code, which keeps the contract's 10 |
+| W37 | a catch-up may take 9 s, or 10 | 9, as in the code, which keeps the specification's 10 |
 | W38 | a full list store takes deletes, or does not | each page now says that they too end, within the reserve |
 | W39 | a hold may last for ever | while the list store has room |
 | W40 | `migrate limit` caps every backfill | it gives way to an outage and to a list store that is about to fill. It also paces a rollback |
@@ -46,7 +48,7 @@ A **limit** is one that the docs state, and that no design avoids or the contrac
 | W42 | what `pause` stops | the backfill, the verification and the cutover, but for the verification of a rebuilt copy |
 | W43 | nothing waits for the other side | no live write does |
 | W44 | only the heavy caller is refused | the full list store is named as the exception |
-| W45 | which identities get 409 | a partition's share of the last billion, as in the contract |
+| W45 | which identities get 409 | a partition's share of the last billion, as in the specification |
 | W46 | a refresh loses nothing in a partition | it misses nothing unnoticed, and may get 410 |
 | W47 | whether a move can fill the log's disk | it cannot. Nodes that share a disk wait for room midway |
 | W48 | a stolen cluster file gives no token | it gives what a node can do, and a local one has the tokens |

@@ -1,5 +1,7 @@
 # Fitting MicroRaft to a log that is kept for ever
 
+Current.
+
 An earlier trial chose MicroRaft 0.9: it cost about half the CPU of SOFAJRaft and Ratis per entry, and
 it ran in a seeded one-thread simulation. It brings no transport and no file store. Reading its source
 showed where its assumptions differ from ours.

@@ -1,5 +1,7 @@
 # The read path
 
+Current, but most pages now take their second round trip from the [hot set](hot-set.md).
+
 ## The problem
 
 A page must hold its viewer's own writes, never go backward on any gateway, and come from one

@@ -1,5 +1,7 @@
 # No event is heavy: references past a budget
 
+Current.
+
 ## The problem
 
 A follow copied all of an author's posts, and a post reached all followers, inside one cut that everyone waits for. 1,000 follows

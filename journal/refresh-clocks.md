@@ -1,5 +1,7 @@
 # Refreshes and wrong clocks
 
+Current.
+
 A `top` marks the entries of the last 150 seconds, and takes all older ones for seen. A fast clock therefore makes a refresh skip a late post. Release 0.9.3 went by the [second earliest](bugs/fast-clocks-make-a-refresh-skip-posts.md) of control's clocks, and skipped posts when all but one were fast.
 
 ## One right clock is enough

@@ -1,5 +1,7 @@
 # A refresh that loses nothing
 
+Current. [Refresh-clocks](refresh-clocks.md) says which clock counts.
+
 In 0.2.0 a `top` was the place of a page's first entry, and a refresh showed what lay above it. But posts do not arrive in the order of
 their times. A reader sees their own post at once, and a friend's earlier one a moment later, below it: 28 of 30 such posts never came.
 Steady posting in both data centers lost 1 to 2%, and one post dated hours ahead hid all others.

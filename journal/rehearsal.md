@@ -1,6 +1,6 @@
 # Cold code, and why nodes do not rehearse
 
-They [do rehearse now](bugs/first-reads-of-a-cluster-are-slow.md), in another way.
+No longer current: nodes [do rehearse now](bugs/first-reads-of-a-cluster-are-slow.md), in another way.
 
 A row node served its first read at the cutover, interpreted, and a new gateway met peak traffic the
 same way. In release 0.2.0 both first read thousands of pages from themselves. That is gone: it needed

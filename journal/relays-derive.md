@@ -1,6 +1,6 @@
 # Relays derive for a busy log
 
-Relays now [always derive](the-log-sends-bytes.md), whatever the log's pace. The gain at full scale is an estimate.
+Partly outdated. Relays now [always derive](the-log-sends-bytes.md), whatever the log's pace. The gain at full scale is an estimate.
 
 ## The problem
 

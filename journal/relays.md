@@ -1,6 +1,6 @@
 # Relays in step
 
-A long replay still has one circle of relays. The rest held until 0.11.0: [relays no longer keep step](relays-that-nobody-waits-for.md).
+Partly outdated. A long replay still has one circle of relays. The rest held until 0.11.0: [relays no longer keep step](relays-that-nobody-waits-for.md).
 
 ## The problem
 

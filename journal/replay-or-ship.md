@@ -1,5 +1,7 @@
 # Replaying on every replica, or shipping files
 
+Current. On a shared machine, a move's [third copy](third-copy.md) is shipped too.
+
 A row copy can be replayed from the log, or made from the files of a sibling, which is another node with a copy of that shard.
 **In a move, each replica replays for itself. Once the row store serves a shard, a new copy comes from a sibling's files.**
 Since 0.11.0, that includes the [third copy](third-copy.md) of a large move on one machine.

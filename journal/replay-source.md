@@ -1,5 +1,7 @@
 # Where a replay gets old changes
 
+Current for the scan of the raw log. The relays now [derive the changes themselves](the-log-sends-bytes.md).
+
 A backfill needs the whole log as changes, sorted by shard. The log nodes can derive them from the raw log
 when asked, or store them as the log grows. **We scan the raw log, and relay the result among the row nodes.**
 

@@ -1,5 +1,7 @@
 # A restarted replica trusts nothing on its disk
 
+Current after a reboot. After a crash of the process alone, [one peer is enough](crash-beside-a-dead-machine.md).
+
 Raft assumes that a disk keeps its promises. A wiped disk, or one restored from a copy, breaks them
 without a sign: the replica can help a lagging member elect a leader with a short history.
 

@@ -1,5 +1,7 @@
 # A second reading
 
+A record of four readings of early releases.
+
 I read the roles, the engine and the hosts against what they rely on, and asked of each number what
 happens at its limit. The simulation had passed 10,000 seeds by then, so I looked hardest where it
 cannot: at operators' mistakes, at sockets, and at sizes that no seed reaches. Unless a line gives a

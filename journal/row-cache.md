@@ -1,5 +1,7 @@
 # The row store caches whole segments, and a backfill leaves old posts in a run of their own
 
+No longer current. [Memory-budget](memory-budget.md) replaced it, and [file-indexes](file-indexes.md) replaced that.
+
 ## The problem
 
 The engine began with no cache of its own: it mapped its files and trusted the page cache. Two things broke that.

@@ -1,5 +1,7 @@
 # The row engine
 
+Partly outdated. Live cuts now go into [a memtable](live-events.md), and files have [a cache of their own](file-indexes.md).
+
 A shard gets 20 small sorted runs a second, or a few huge ones in a backfill, and must answer at any
 cut of the last few seconds. A page does about 200 gets. Since the changes arrive sorted and the log is
 durable already, the engine has no memtable, write-ahead log or sequence numbers: a version is a list

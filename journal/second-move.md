@@ -1,5 +1,7 @@
 # A second move
 
+Current.
+
 ## The problem
 
 The number of shards was fixed for a cluster's life. A row node holds whole shards, so that number capped both the nodes that a cluster could use and the data that it could hold.

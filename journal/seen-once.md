@@ -1,5 +1,7 @@
 # Faults that were seen once
 
+A record of release 0.9.3.
+
 These were looked at again before 0.9.3, at a6d0cb62, on four cores.
 
 - **K61 did not show in one run.** A local cluster's list nodes had 426 MiB, and 1,500 authors had 300 posts each. 64 writers sent batches of 1,500 follows, ten for each follower. The store was full after 214 batches, in under 10 s, and then refused 2,022 with 503.

@@ -1,5 +1,7 @@
 # Shapes that find faults
 
+Current. The failures that it lists are those of release 0.1.0.
+
 Release 0.1.0 passed the standard workload, and then failed when people tried it by hand: on an app's traffic, on one heavy
 author, and on more data than memory. So `bench --shape` makes each of those a repeatable run with the same checks.
 [The manual](../docs/benchmark.md#other-shapes) says what they send.

@@ -50,7 +50,7 @@ How much to leave idle, on the slower 32-core machine, with three alternating ru
 | 0.15 and 0.5 | 47.3, 48.2, 47.3 s | 11.1, 13.1, 24.6 ms | 1.27, 1.19, 1.23 |
 | 0.25 and 0.6 | 61.9, 58.6, 52.6 s | 12.6, 14.5, 10.9 ms | 1.13, 1.20, 1.13 |
 
-I took 0.2 and 0.5, between them, and [later](#the-moves-first-second) 0.22 and 0.58. [The comparison that followed](box-runs.md), on a busier host, was worse than either.
+I took 0.2 and 0.5, between them, and [later](#the-moves-first-second) 0.22 and 0.58. [The comparison that followed](runs/box-runs.md), on a busier host, was worse than either.
 The cost is time: a quiet 22-core machine could move in 25 s.
 
 ## The disk

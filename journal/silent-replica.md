@@ -1,5 +1,7 @@
 # A store node passes over a silent log replica
 
+Current.
+
 Simulation seed 7401002 had one read of 1.008 s, over three seconds after one log node was cut off. I first suspected a call of the
 gateway's that was not hedged. But the read's `Server-Timing` put 1,002 ms on waiting for a later cut, and over 20 other reads of that run
 had waited over 300 ms for one.

@@ -1,5 +1,7 @@
 # Simulating whole clusters
 
+Current.
+
 Each role had tests against fakes of its neighbours. Nothing had run them together under faults.
 
 ## Choices

@@ -1,5 +1,7 @@
 # Getting to the end on two busy cores
 
+Partly outdated. A move now runs on [idle threads](idle-move.md), and writes have [one flow control](flow-control.md).
+
 On two cores the demo took 222 s, refused writes and failed reads. All runs below had the 19
 processes and the load generator on two cores of a shared machine, at a load of 45 to 150. Other
 work took part of those cores too: in four samples the nodes got 1.6 to 1.7 of them.

@@ -1,5 +1,7 @@
 # Content has shards of its own
 
+Current. Very small machines get [up to 16 content shards](one-core-machines.md).
+
 A page's 50 entries have about 30 authors, so a gather called nearly every node of a copy. That capped a copy's width.
 The first run on 1,000 machines had 12 list nodes and 30 row copies of 12, and could take only a tenth of the data and pages.
 

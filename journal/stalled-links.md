@@ -1,8 +1,10 @@
 # A stalled link is gone around, through another gateway
 
+Current.
+
 ## How we knew
 
-[Run 4](full-scale-runs.md) had a page p99 of 13 ms in most seconds, and 100 to 1,500 ms in about one second
+[Run 4](runs/full-scale-runs.md) had a page p99 of 13 ms in most seconds, and 100 to 1,500 ms in about one second
 in four, before the move as much as during it. It was not the collector or a descheduled machine: no pause
 passed 20 ms, and a real-time thread on each machine was never that late.
 

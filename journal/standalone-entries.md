@@ -1,6 +1,6 @@
 # Feed entries stand alone, and the post directory lives on the log
 
-This replaces [post-directory](post-directory.md). Since 0.12.0, most entries have [no tag](feeds-without-tags.md) where the gateways have hot sets.
+Current. This replaces [post-directory](post-directory.md). Since 0.12.0, most entries have [no tag](feeds-without-tags.md) where the gateways have hot sets.
 
 ## The problem
 

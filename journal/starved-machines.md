@@ -1,6 +1,6 @@
 # Starved machines
 
-Since 0.11.0, [weights](weights.md) replace standing aside, and ties are made [only while replicas stall](fewer-messages.md).
+Partly outdated. Since 0.11.0, [weights](weights.md) replace standing aside, and ties are made [only while replicas stall](fewer-messages.md).
 
 **The problem.** On 80 small virtual machines, 0.6.1's page p99 on the row store was 35 ms in one data center and 82 in the other, where two gateways lost 1.1 and 1.7 of their four cores to their hosts.
 Over 38 slots of bare messages, the p99 correlated at 0.93 with the most time that one gateway lost, and at 0.41 to 0.59 with the other roles'. Choosing the fewest open requests still gave such a gateway 40% of a sound one's traffic.

@@ -1,5 +1,7 @@
 # A thousand one-core machines
 
+Partly outdated. [Split shards](split-shards.md), [hubs](hubs.md) and [one-core-machines](one-core-machines.md) describe today's shape.
+
 The shape, per data center: 3 control, 72 log (24 partitions), 12 list, 360 row (30 copies of 12) and 37
 gateway nodes, 24 shards, a cut every 400 ms. A packet costs such a machine about 90 µs, so the budget is
 4,000 messages a second for each node, in and out together.
@@ -59,7 +61,7 @@ machines took longer than using them, so there was one run, at cd900fe, after a 
 | 92 and 8, seed 41 | a fiftieth, with 1,200 pages a second | 41M | 33 s | 18.5 s | 10.7, 17.4, 29.7, 18.0 ms | 11.1, 11.1 ms | 0 of 1.2M |
 | 968 and 32, seed 42 | a tenth | 207M | 48 s | 50.1 s | 24.6, **36.4**, 99.8, 22.8 ms | 11.1, 19.6 ms | 0 of 2.7M |
 
-`finish` lasts 4 s, so its figure is not a 10 s window. [The figures](figures-of-0.1.0.md#a-thousand-machines) have the rest.
+`finish` lasts 4 s, so its figure is not a 10 s window. [The figures](runs/figures-of-0.1.0.md#a-thousand-machines) have the rest.
 
 The full data would not fit. Every list node holds the whole post directory, 3.2 GB for 44M posts, and these machines have 4 GiB. Nor would the full
 page rate: each page calls nearly every list node. Full scale on such machines needs a directory that is split by author.

@@ -1,5 +1,7 @@
 # TLS between nodes
 
+Current.
+
 The handshake already proved that a peer knows the cluster's secret, but what followed was readable and could be
 altered. A page makes several calls and a backfill moves the whole log, so I measured before making TLS the default.
 

@@ -1,5 +1,7 @@
 # Named tokens, and only hashes on nodes
 
+Current.
+
 There were two tokens, and every machine held both. A nightly backup needed the one that can stop nodes, and the
 audit trail could name only an address. The choices below were made by reasoning, and nothing was timed.
 

@@ -1,5 +1,7 @@
 # Transfers are judged by their progress
 
+Current.
+
 ## The problem
 
 Steady small writes took 13 of a link's 20 Mbit/s. After a cut of 4 s the west fell ever further behind, on a sound link that ran full: it lacked 17 s of writes after 36 s.

@@ -1,5 +1,7 @@
 # Transport between nodes
 
+Current.
+
 ## The problem
 
 A page makes several calls, on machines with one to four cores, where a message costs far more than

@@ -17,7 +17,7 @@ Until then the shard shows `rolling_back`, and `cutover` calls the rollback off.
 
 | option | why not |
 | --- | --- |
-| Refuse the rollback | The contract says that it works from every state. The wish is also right once the list node returns |
+| Refuse the rollback | The specification says that it works from every state. The wish is also right once the list node returns |
 | Let the row copies take over by themselves | The operator has just turned them down, perhaps because they answer wrongly |
 | Record the wait as the phase `ROLLING_BACK` | Its way forward is a new backfill. A shard would forget that it was `ready`, where one verified copy may take over, or that it had `failed` |
 | Keep unfinished replays too | A rollback is how an operator stops a backfill that makes the list store lag, and a list copy that lags is not live. A second move keeps them all the same, since its shards can only take over together |
@@ -33,7 +33,7 @@ With the bar lifted by agreement, the rollback ends by itself.
 **This reverses [an earlier fix](bugs/wrong-witnesses-undo-a-rollback.md).** An operator may roll back because the row nodes are faulty, and stop them. When one of them returns and differs, the shard now loses its reads, although its list copy is right.
 Control cannot tell that from a wrong list copy, and a 503 is better than a wrong answer. To spare such an operator, a rollback with `--trust-list` keeps no witnesses.
 
-A prototype also made every rollback without a live witness wait for the flag. Fourteen tests that roll back beside dead row nodes failed, as the contract's sentence would have. [A lone copy cannot be checked](limits-of-verification.md), so it serves.
+A prototype also made every rollback without a live witness wait for the flag. Fourteen tests that roll back beside dead row nodes failed, as the specification's sentence would have. [A lone copy cannot be checked](limits-of-verification.md), so it serves.
 
 The flag travels as a command's `cutover`, which every other rollback of every release sets. So no message changed, and the flag is part of the command's id. A leader of 0.9.3 lifts the bar for any rollback, until the upgrade reaches control.
 Lifting a bar is recorded. The choice after a cutover is kept only in the leader's memory, for the few rounds until the epoch changes, and a new leader falls back on the safe side.

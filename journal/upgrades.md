@@ -1,6 +1,6 @@
-Partly outdated: [one cluster version](cluster-version.md) now says which releases may run together, and `UpgradeIT` runs docs/upgrading.md.
-
 # Upgrades
+
+Partly outdated: [one cluster version](cluster-version.md) now says which releases may run together, and `UpgradeIT` runs docs/upgrading.md.
 
 ## The problem
 

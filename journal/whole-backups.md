@@ -1,5 +1,7 @@
 # Backups that are whole, or plainly not
 
+Current.
+
 ## How an export lost events
 
 With the list nodes cut off from the log, an export in the simulation answered 200 without an event that had been saved

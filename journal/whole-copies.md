@@ -1,5 +1,7 @@
 # Whole copies, or bodies spread over all nodes
 
+Current. [Split shards](split-shards.md) now bound a page's calls in a wide team.
+
 A page gathers about 200 keys from all over the shards, with one call for each node that it needs. If bodies
 and counters are spread over all row nodes, that is every node. If small teams each hold a whole copy, it is one
 team, however large the cluster grows. **We keep whole copies, and a gateway's loop stays with one for a moment.**

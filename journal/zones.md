@@ -1,5 +1,7 @@
 # Zones
 
+Current.
+
 ## The problem
 
 Release 0.9.3 knew nothing of failure domains. A stress test on real processes showed two ways in which one lost zone broke a data center.

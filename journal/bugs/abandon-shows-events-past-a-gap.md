@@ -16,7 +16,7 @@ The survivor [shows all that it has mirrored](abandon-hides-mirrored-events.md),
 
 ## No fix meets both demands
 
-1. Events become visible in the other data center in the order in which their home showed them. That is the contract's fourth rule for readers.
+1. Events become visible in the other data center in the order in which their home showed them. That is the specification's fourth rule for readers.
 2. After `abandon`, the survivor shows and exports all that it holds.
 
 In the script, the west shows posts 1 to 20 in turn. In the run below, the east held all but 3, 10, 18 and 20, which were only on the lost disks.
@@ -43,8 +43,8 @@ Exporting more than reads show would mend only the export. A refill from empty d
 
 ## Why the behavior is kept
 
-**The contract's letter prefers the order.** Its fourth rule has no exception, while it promises freshness abroad only to connected sides, and does not state the second demand. So today's answer breaks the contract, and this stays a bug.
-But for a side that never returns, holding back is no delay. Saved events would never count and a saved delete would never act, which breaks the brief's promises that every saved event counts and no entry is missing.
+**The specification's letter prefers the order.** Its fourth rule has no exception, while it promises freshness abroad only to connected sides, and does not state the second demand. So today's answer breaks the specification, and this stays a bug.
+But for a side that never returns, holding back is no delay. Saved events would never count and a saved delete would never act, which breaks the specification's promises that every saved event counts and no entry is missing.
 So the missing events count as lost with their data center, and the rest keep each actor's order. Until `abandon` is run, the survivor keeps the whole order, and says that it is behind.
 
 ## Test

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A review of the documents against the contract, by a model. It was a known issue.
+A review of the documents against the specification, by a model. It was a known issue.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The benchmark's own final check, in [run r2 of 0.4.0](../runs-of-0.4.0.md). A model repeated the run's mistake on one machine.
+The benchmark's own final check, in [run r2 of 0.4.0](../runs/runs-of-0.4.0.md). A model repeated the run's mistake on one machine.
 
 ## How it showed
 
@@ -53,4 +53,4 @@ No round had a failed call or lost a node.
 - That all of r2's 10,802 had this cause. The journal has neither their rules nor their times, and r3 was stopped before the check that would have told. A few real ones could hide among them.
 - Anything about r2's size or build. It had over 300 times the data, separate machines, and 90a75be with trial switches. The later run f2, with all of the data, had no wrong answer.
 - **The cause of efe2702's 7, which remains unknown.** They came before the last cutover, so no final check counted them, and this mistake does not explain them. That commit was not run again.
-  They may have been posts that took over 3 s to show: its other runs had acks of a second, and its successor e4d048b had [3 `stale` answers in a stall](../box-runs.md). That is a guess.
+  They may have been posts that took over 3 s to show: its other runs had acks of a second, and its successor e4d048b had [3 `stale` answers in a stall](../runs/box-runs.md). That is a guess.

@@ -10,7 +10,7 @@ The page p99 of the worst 10 s was 22.0, 21.0 and 32.8 ms, against 14.2 to 16.5.
 
 ## Cause
 
-[Later runs](../throttle-runs.md) kept each second. Three of 0.5.0 gave 14.6 to 17.5, so the difference did not repeat, and I found no change of 0.5.0 that explains it. The guess that it came from the later list digests found no support.
+[Later runs](../runs/throttle-runs.md) kept each second. Three of 0.5.0 gave 14.6 to 17.5, so the difference did not repeat, and I found no change of 0.5.0 that explains it. The guess that it came from the later list digests found no support.
 
 Every run did stall in the move's first second, and in each run above 17 ms that second was in the worst window. Its p99 was 24 to 122 ms, and varied with the machine. Work began at a pace of 0.3 on all row and log nodes at once.
 The log's pace counts bytes, and the replay's code is not compiled yet, so I take it that this pace filled the machine. No feedback acts that soon. Release 0.4.0 starts the same way, and was not run again.

@@ -4,7 +4,7 @@ Fixed in 0.10.0 by [the overflow](../list-overflow.md), which shows the argument
 
 ## Found by
 
-The known issues of 0.4.0. The brief says that the move never refuses a write.
+The known issues of 0.4.0. The specification says that the move never refuses a write.
 
 ## How it showed
 

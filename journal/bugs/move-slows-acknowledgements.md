@@ -34,7 +34,7 @@ A script timed six small synced appends beside direct transfers, for 1.5 to 3 s 
   Merges of serving copies take turns too, but never rest.
 - `LatencyPace` is 0.3.0's feedback from the gateways' latencies, with its constants. It now caps only store nodes that share a machine with a log or a gateway. On separate machines [it had stretched the fetch](../pace.md#the-problem) to over 300 s, and those keep their pace.
 
-The turns alone were not enough. [The runs](../throttle-runs.md) give each part's effect, and the cost in the move's time.
+The turns alone were not enough. [The runs](../runs/throttle-runs.md) give each part's effect, and the cost in the move's time.
 
 ## Test
 

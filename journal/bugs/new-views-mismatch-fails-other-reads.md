@@ -4,7 +4,7 @@ Outdated: a tie in a view that serves now [bars only that view](../tied-views.md
 
 ## Found by
 
-A model, when it held [the stated limit](../limits-of-0.9.2.md) K47 against the contract.
+A model, when it held [the stated limit](../limits-of-0.9.2.md) K47 against the specification.
 
 ## How it showed
 

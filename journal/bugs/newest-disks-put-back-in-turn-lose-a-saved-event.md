@@ -24,7 +24,7 @@ Entries are now compared by content, and a log that is longer than its leader's 
 Keeping the entries for a later refill alone was considered and not built. The side would have stopped again and needed a refill, or in an undetected setback would have gone on without the event.
 Waiting whenever the source is in doubt could deadlock control, where two members may both have such a tail. So a replica waits only if the source has committed past that point.
 
-Cost: a write that got no answer from a leader which was then killed can be saved when that node returns. The contract leaves its outcome open. An event whose identity has since got other content is not saved, and its file is kept.
+Cost: a write that got no answer from a leader which was then killed can be saved when that node returns. The specification leaves its outcome open. An event whose identity has since got other content is not saved, and its file is kept.
 The mirrored stream's entries and control's are not kept.
 
 ## Test

@@ -22,7 +22,7 @@ This covers a proxy that stands still after it has connected, and a link that ho
 A client that connects 2 s ahead can get a 503, if another command came meanwhile or its own is for the other data center. Its repeat succeeds.
 
 No design covers a proxy that queues the whole request, and then delivers it on a new or reused connection that it keeps open. Take two runs: in one, `start` is sent, given up and delivered after a `rollback`.
-In the other, the operator sends `rollback` and then `start`. The gateway gets the same bytes at the same times in both, and the contract says that the second must be recorded and get 202.
+In the other, the operator sends `rollback` and then `start`. The gateway gets the same bytes at the same times in both, and the specification says that the second must be recorded and get 202.
 Only the sender can tell them apart, which is what `after` is for.
 
 | weighed | why not |

@@ -4,7 +4,7 @@
 
 ## Found by
 
-A review of the documents against the contract, by a model. It was a known issue.
+A review of the documents against the specification, by a model. It was a known issue.
 
 ## How it showed
 
@@ -39,7 +39,7 @@ A fourth form was weighed for those texts: no hash at all. The view of totals ke
 
 Left to try is a file of hashes beside each segment. It would have to follow each event through repairs, the mirror, refills and the archive.
 
-**No fix is possible for the hash.** The contract says that an erased line and its original are one event, and that no answer changes. So after an import of that line into any cluster, the original is a duplicate, and any other text gets 409.
+**No fix is possible for the hash.** The specification says that an erased line and its original are one event, and that no answer changes. So after an import of that line into any cluster, the original is a duplicate, and any other text gets 409.
 That is a test of guesses, whatever the files hold, and 10,000 tries find a PIN. A secret key does not help, since an export must work in another cluster. Only a contract under which any content is a duplicate of an erased event would end it.
 
 ## Test

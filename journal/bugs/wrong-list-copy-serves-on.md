@@ -4,7 +4,7 @@ Outdated: a plain rollback [no longer lifts the bar](../trusting-the-list-copy.m
 
 ## Found by
 
-A model, when it held [the stated limits](../limits-of-0.9.2.md) K11 and K12 against the contract.
+A model, when it held [the stated limits](../limits-of-0.9.2.md) K11 and K12 against the specification.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ It costs availability. Row copies that are all wrong now stop their shard's read
 
 | weighed | why not |
 | --- | --- |
-| The rollback waits for a witness, unless it is forced | The contract says that a rollback works from every state. With dead row nodes it is what ends the outage |
+| The rollback waits for a witness, unless it is forced | The specification says that a rollback works from every state. With dead row nodes it is what ends the outage |
 | Replay the row copies first | A copy that is known to be in doubt would answer for the whole of that replay |
 
 ### A list node that builds wrongly every time
@@ -44,7 +44,7 @@ Replaying the row copies without an operator was weighed. It would destroy the e
 - After a rollback without a witness, the list copy serves uncompared until one returns. It is as well proven as any list copy after a restart, since its replay is checked against the log's checksums.
 - The source of a second move is not replayed before the cutover. Its copies are each other's witnesses, and the sums name no shard, so the whole data center would stop.
 - A copy that goes wrong after its verification serves until the next one, and a view that is only on the list store is compared with nothing (K11). Copies that are all built wrongly in one way [have no witness](rows-take-over-without-a-witness.md) (K10).
-  Each of these takes a machine that computes wrongly behind all checksums, or a bug. The brief's faults are crashes, pauses, restarts and partitions. Verifying at intervals would shorten the time of wrong answers, but only computing every answer twice would end them, and both are new features.
+  Each of these takes a machine that computes wrongly behind all checksums, or a bug. The specification's faults are crashes, pauses, restarts and partitions. Verifying at intervals would shorten the time of wrong answers, but only computing every answer twice would end them, and both are new features.
 
 ## Test
 

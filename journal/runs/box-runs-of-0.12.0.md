@@ -51,7 +51,7 @@ Where a cell has slashes, those settings took turns inside the move. "Stolen" is
 | | 12 cores; **`--starve none`** | 62.8 | 82.7 | 10.6 | 1.26, 1.24 | 10.0 | 1 |
 | | 12 cores; **`--starve row,list`** | 82.2 | 128.6 | 10.8 | 1.44, 1.33 | 12.8 | 2 |
 
-- **Without the throttle** the move is twice as quick, and writes take 2.8 times as long. So the brief's first hazard is real, and the throttle is what cures it.
+- **Without the throttle** the move is twice as quick, and writes take 2.8 times as long. So the specification's first hazard is real, and the throttle is what cures it.
 - **With a dead row node the move ends,** and no call failed. The east lost one of its two builders, so the third began from nothing, and that side took 59 s. The west lost the node that was to follow, and took 49.
 - **Beside a starved row node and list node the move was 31% longer,** where 15% is allowed. Control did leave the starved row node for the third copy, and did not wait for the starved list node.
   All of the loss was in the builds of the two sound nodes, 48 s for 27, while the ack p99 was at 16 to 56 ms for half a minute. That looks like a slow spell of the disk, but this run did not count the pauses.

@@ -57,7 +57,7 @@ The test of the core marked 83 of 317 listed promises as checked.
 
 Of the 19, two are open: the ways in which [control's old disks reorder events](../bugs/controls-old-disks-reorder-events-abroad.md). Two ended when their cause was [taken back](../bugs/purge-leaves-a-short-text.md).
 
-Six more tests followed from c16f491e on, and found 13 bugs. [The first three](../promises-of-0.9.3.md) found nine. Those of the later fixes found [a claim that carries over](../bugs/claim-on-a-mount-point-carries-over.md), and three faults that the bar on a list copy had brought.
+Six more tests followed from c16f491e on, and found 13 bugs. [The first three](promises-of-0.9.3.md) found nine. Those of the later fixes found [a claim that carries over](../bugs/claim-on-a-mount-point-carries-over.md), and three faults that the bar on a list copy had brought.
 Of the 13, [one](../bugs/chain-from-before-the-upgrade-keeps-the-public-hash.md) is open, and three are fixed only in part: that claim, cut gzip files, and the deletion of claims.
 
 No independent test ran these fixes: the replaced data center, the repair of records, erasure's pace, the refresh's clocks, live posts, the alerts, deleted files, the Java client's marked tokens, the last changes to gzip input and nginx, and the rest of a paused takeover.

@@ -3,8 +3,8 @@
 **The move ends with right answers and no failed call, but misses its floors for time and latency.** This is one run. An earlier one, with 8 list nodes and so one copy of the content,
 [failed about 320,000 calls](runs-of-0.4.0.md#f1-all-of-the-data-with-one-list-copy-of-the-content) when two of them were starved by their hosts.
 
-It was `bench --scale full --seed 22 --baseline-s 40 --after-s 40` at a24af86, through [`machines/run`](../docs/benchmark.md#separate-machines): 2.08B entries, 300,000 events and 20,000 pages a second.
-Nodes had `deploy`'s defaults, TLS between them and [tuned machines](../docs/deploying.md#tuning-a-machine), and did not run as root. [full-0.4.0.json](full-0.4.0.json) is its last line, and [full-0.4.0.svg](full-0.4.0.svg) its plot.
+It was `bench --scale full --seed 22 --baseline-s 40 --after-s 40` at a24af86, through [`machines/run`](../../docs/benchmark.md#separate-machines): 2.08B entries, 300,000 events and 20,000 pages a second.
+Nodes had `deploy`'s defaults, TLS between them and [tuned machines](../../docs/deploying.md#tuning-a-machine), and did not run as root. [full-0.4.0.json](full-0.4.0.json) is its last line, and [full-0.4.0.svg](full-0.4.0.svg) its plot.
 
 The 290 cores were small shared virtual machines with 4 GiB a core, in two sites 60 ms apart, taken as they came. Each site had 11 log and 15 row nodes of 3 cores, 10 list nodes and 6 gateways of 4, and 3 control nodes of 1.
 Twelve more machines sent the load. The hosts were busy: a machine that served lost 0.1 to 0.35 cores to its host on average, and some lost over one.

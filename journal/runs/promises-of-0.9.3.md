@@ -27,7 +27,7 @@ They cover the promises marked (R), as far as their faults reach them.
 | P3 | Every saved event counts exactly once in every counter, through retries, ... | checker, runs 1 to 5 (R) | held |
 | P4 | No counter ever goes backward. ... | checker, runs 1 to 5 (R) | held |
 | P5 | Each feed descends by time, then id, then author, compared as ... | checker, runs 1 to 5 (R) | held |
-| P6 | No entry is missing, duplicated or back after its delete, whichever ... | checker, runs 1 to 5 (R); a script | held in the runs; **broken by verify, rollback and start after a mismatch ([since fixed](bugs/start-after-a-mismatch-lets-wrong-rows-take-over.md))** |
+| P6 | No entry is missing, duplicated or back after its delete, whichever ... | checker, runs 1 to 5 (R); a script | held in the runs; **broken by verify, rollback and start after a mismatch ([since fixed](../bugs/start-after-a-mismatch-lets-wrong-rows-take-over.md))** |
 | P7 | An author reads their own saved writes at once, through any ... | checker, runs 1 to 5 (R) | held |
 | P8 | Everyone in either data center sees a saved event within 3 ... | checker, runs 1 to 5 (R) | held |
 | P9 | In a partition, visibility in the other data center may be ... | checker, runs 1 to 5 (R) | held |
@@ -50,10 +50,10 @@ They cover the promises marked (R), as far as their faults reach them.
 | P26 | The edit with the highest (time, id) gives a post's text, ... | checker, runs 1 to 5 (R) | held |
 | P27 | A delete is final: no edit, retry, follow or replay brings ... | checker, runs 1 to 5 (R) | held |
 | P28 | Of a pair's follows and unfollows, the one with the highest ... | checker, runs 1 to 5 (R) | held |
-| P29 | Answers depend only on the set of saved events, not on ... | checker, runs 1 to 5 (R); a script | held in the runs; **broken by start after a view's mismatch ([since fixed](bugs/new-views-mismatch-frees-the-serving-list-copy.md))** |
+| P29 | Answers depend only on the set of saved events, not on ... | checker, runs 1 to 5 (R); a script | held in the runs; **broken by start after a view's mismatch ([since fixed](../bugs/new-views-mismatch-frees-the-serving-list-copy.md))** |
 | P30 | A home feed has every undeleted post by the user or ... | follows from the answers that the checker judged in runs 1 to 5 (R) | held |
 | P31 | A user's posts and a restaurant's feed have every undeleted post ... | checker, runs 1 to 5 (R) | held |
-| P32 | Counters count saved events by the contract's table, a delete or ... | follows from the answers that the checker judged in runs 1 to 5 (R) | held |
+| P32 | Counters count saved events by the specification's table, a delete or ... | follows from the answers that the checker judged in runs 1 to 5 (R) | held |
 | P33 | rating gives the number of undeleted reviews and the sum of ... | checker, runs 1 to 5 (R) | held |
 | P34 | A single post gets 404 if it has not arrived, and ... | checker, runs 1 to 5 (R) | held |
 | P35 | A page has limit entries (1 to 200, default 50) unless ... | checker, runs 1 to 5 (R) | held |
@@ -88,7 +88,7 @@ They cover the promises marked (R), as far as their faults reach them.
 | P64 | A shard's epoch rises whenever its store changes, one epoch has ... | checker, runs 1 to 5 (R) | held |
 | P65 | A page's Feedshift-Store, Feedshift-Shard and Feedshift-Epoch name what served its feed. ... |  | not checked |
 | P66 | A shard is verified and cut over only with two live ... |  | not checked |
-| P67 | A shard whose copies differ before cutover is failed, stays on ... | a script; the checker saw no false mismatch (R) | **broken by verify, rollback and start after a mismatch ([since fixed](bugs/start-after-a-mismatch-lets-wrong-rows-take-over.md))** |
+| P67 | A shard whose copies differ before cutover is failed, stays on ... | a script; the checker saw no false mismatch (R) | **broken by verify, rollback and start after a mismatch ([since fixed](../bugs/start-after-a-mismatch-lets-wrong-rows-take-over.md))** |
 | P68 | After a cutover, row copies that differ from a majority are ... |  | not checked |
 | P69 | A row copy that missed the verification, or was rebuilt, answers ... |  | not checked |
 | P70 | pause stops backfill, rebalance, verification and cutover until resume or rollback, ... | checker and the run's waits for each state, runs 1 to 5 (R) | held |
@@ -198,7 +198,7 @@ They cover the promises marked (R), as far as their faults reach them.
 | P174 | The systemd unit leaves a node no capabilities, and only its ... |  | not checked |
 | P175 | Commands exit with 0 when done, 1 on failure or if ... |  | not checked |
 | P176 | --wait exits with 0 only once its step has happened, and ... |  | not checked |
-| P177 | --wait always ends: with 4 on a failed, held, paused, stopped ... | a script | **broken for resume beside dead witnesses ([since fixed](bugs/resume-waits-for-dead-witnesses.md))** |
+| P177 | --wait always ends: with 4 on a failed, held, paused, stopped ... | a script | **broken for resume beside dead witnesses ([since fixed](../bugs/resume-waits-for-dead-witnesses.md))** |
 | P178 | If one data center does not answer in 10 s, the ... |  | not checked |
 | P179 | local up returns when both data centers are ready, 60 ms ... |  | not checked |
 | P180 | local down stops every process, frozen ones too, keeps the data, ... |  | not checked |
@@ -242,13 +242,13 @@ They cover the promises marked (R), as far as their faults reach them.
 | P218 | Of a user's likes and unlikes of a post, the highest ... | checker, runs 1, 2, 3 and 5 (R) | held |
 | P219 | With include=likes, each entry of a page, post or batch gains ... | checker, runs 1, 2, 3 and 5 (R) | held |
 | P220 | /likers, /followers and /following list exactly the pairs that now hold, ... | checker, runs 1, 2, 3 and 5 (R) | held |
-| P221 | /v1/totals gives undeleted posts, stars and present follows for up to ... | checker, runs 1 to 5 (R); a script | held in the runs; **broken by start after a view's mismatch ([since fixed](bugs/new-views-mismatch-frees-the-serving-list-copy.md))** |
+| P221 | /v1/totals gives undeleted posts, stars and present follows for up to ... | checker, runs 1 to 5 (R); a script | held in the runs; **broken by start after a view's mismatch ([since fixed](../bugs/new-views-mismatch-frees-the-serving-list-copy.md))** |
 | P222 | All seven reader rules hold for the views' reads, own writes ... | follows from the answers in runs 1, 2, 3 and 5 (R) | held |
 | P223 | A read that needs a view gets 501 with the view's ... | checker, runs 1, 2, 3 and 5 (R) | held |
 | P224 | views enable builds a view from the whole log while the ... | runs 1, 2 and 5 (R) | returned 0, and the views served rightly |
 | P225 | views enable --wait returns only once the view serves, and fails ... | runs 1, 2 and 5 (R) | returned 0, and the views served rightly |
 | P226 | A view that serves stays on and right through a move, ... | checker, runs 1, 2, 3 and 5 (R) | held |
-| P227 | A view whose copies differ does not begin to serve, and ... | a script | **broken by start after a view's mismatch ([since fixed](bugs/new-views-mismatch-frees-the-serving-list-copy.md))** |
+| P227 | A view whose copies differ does not begin to serve, and ... | a script | **broken by start after a view's mismatch ([since fixed](../bugs/new-views-mismatch-frees-the-serving-list-copy.md))** |
 | P228 | local up and deploy with --views likes,graph make a cluster that ... | run 3 | held |
 | P229 | GET /v1/posts gives up to 200 posts from one snapshot, with ... | checker, runs 1, 2, 3 and 5 (R) | held |
 | P230 | In a second move, apps go on writing and reading with ... | checker, run 3: a second move under faults | held |
@@ -331,7 +331,7 @@ They cover the promises marked (R), as far as their faults reach them.
 | P307 | Releases before 0.8.0 refuse a folder that 0.8.0 or later has ... |  | not checked |
 | P308 | For the events of 0.6.1, every read by an app keeps ... |  | not checked |
 | P309 | Copies are compared just before every cutover, also after a hold, ... | run 2: two rollbacks with all row nodes away | the row copies were kept, and freed after their return; no wrong list copy was tried |
-| P310 | A mismatch stays until each copy that differed has agreed or ... | a script; the checker saw no false mismatch (R) | **broken by verify, rollback and start after a mismatch ([since fixed](bugs/start-after-a-mismatch-lets-wrong-rows-take-over.md))** |
+| P310 | A mismatch stays until each copy that differed has agreed or ... | a script; the checker saw no false mismatch (R) | **broken by verify, rollback and start after a mismatch ([since fixed](../bugs/start-after-a-mismatch-lets-wrong-rows-take-over.md))** |
 | P311 | A replay checks what it gets against the log's checksums and ... |  | not checked |
 | P312 | The move, a rebalance and finish go on past a store ... |  | not checked |
 | P313 | The shards of a list node that is lost in mid-move, ... |  | not checked |
@@ -348,15 +348,15 @@ They cover the promises marked (R), as far as their faults reach them.
 | --- | --- | --- |
 | P36, P159 | the soak: `top`s, cursors and sessions across the upgrade and both sides | held |
 | P40, P42, P43, P277 | the soak: 12 chains, 1,864 refreshes with pages of 1 to 4, 1,094 posts dated ±40 s, with ties | each post once, no 410 |
-| P40 | a chosen id, in a chain from before the upgrade | **broken**, [still open](bugs/chain-from-before-the-upgrade-keeps-the-public-hash.md) |
+| P40 | a chosen id, in a chain from before the upgrade | **broken**, [still open](../bugs/chain-from-before-the-upgrade-keeps-the-public-hash.md) |
 | P108, P278 | the soak (TypeScript): each token read back through a random client, beside an invalid event | held |
 | P279 | the soak: 115,197 likes by `saveAll`, each counter read back | exact, and no call failed |
 | P113 | an export after the soak, counted against the acknowledged events | same counts, no repeat |
 | P114 | an export that broke off behind nginx | held: exit 1 |
 | P116, P121 | a full export and a `--since` piece, restored | held |
-| P123, P317 | 110 fuzzed inputs to `--partial`: gzip whole, cut, joined, padded; Ctrl-Z, BOM, CRLF, holes; files and pipes | **broken** for joined and cut gzip from a pipe, and for rare cuts: [fixed in part](bugs/plain-export-after-a-gzip-cut-saves-a-garbled-event.md). The rest held |
-| importing.md, no garbled event | a torn gzip export, and then a plain one | **broken**, [since fixed](bugs/plain-export-after-a-gzip-cut-saves-a-garbled-event.md) |
-| P285, P288 | an export of 1.25 GB at 2 MB/s | **broken** behind nginx, [since fixed](bugs/shipped-nginx-breaks-a-large-slow-export.md). Held direct and behind HAProxy |
+| P123, P317 | 110 fuzzed inputs to `--partial`: gzip whole, cut, joined, padded; Ctrl-Z, BOM, CRLF, holes; files and pipes | **broken** for joined and cut gzip from a pipe, and for rare cuts: [fixed in part](../bugs/plain-export-after-a-gzip-cut-saves-a-garbled-event.md). The rest held |
+| importing.md, no garbled event | a torn gzip export, and then a plain one | **broken**, [since fixed](../bugs/plain-export-after-a-gzip-cut-saves-a-garbled-event.md) |
+| P285, P288 | an export of 1.25 GB at 2 MB/s | **broken** behind nginx, [since fixed](../bugs/shipped-nginx-breaks-a-large-slow-export.md). Held direct and behind HAProxy |
 | P289 | the soak: each east gateway restarted, one killed and one paused behind both proxies | no client call failed |
 | P302, P303 | Redis under changes: three copies, the relay killed three times, `dev` killed once; 4,681 posts, 300 like sets and all follows compared | held |
 | P102 to P111, P267 to P272 (Java client), P270's losses, P117, P118, P124 | code read only | no lead; not run |
@@ -383,11 +383,11 @@ All runs were on real processes, with a folder as the archive and a light load. 
 | P154, P157, P158 | A, C: rolling upgrades | held. Reads failed while the list nodes restarted, and calls while a side's only gateway did |
 | P207 | A, C: all files searched after a purge, also with the list nodes off, after `abandon`, and for deletes that a refill brought back | held |
 | P208 | A, B: `migrate verify` after purges | held |
-| P211 | the archive's folder is missing | **broken** if it was missing at the node's start ([since fixed](bugs/purge-wait-hangs-without-a-reason.md)). Held otherwise |
+| P211 | the archive's folder is missing | **broken** if it was missing at the node's start ([since fixed](../bugs/purge-wait-hangs-without-a-reason.md)). Held otherwise |
 | P213 | A: the status after a refill | held: `running`, and then `done` |
 | P255 | A | held |
 | docs/archive.md, claims after an upgrade from 0.9.0 | A | held |
-| docs/archive.md, "restored: delete the claims" | B, and a backup from before the upgrade | **broken** for the latter ([fixed in part](bugs/disks-from-before-the-upgrade-ignore-deleted-claims.md)). Held otherwise |
+| docs/archive.md, "restored: delete the claims" | B, and a backup from before the upgrade | **broken** for the latter ([fixed in part](../bugs/disks-from-before-the-upgrade-ignore-deleted-claims.md)). Held otherwise |
 | P8 after a refill | the first batch of a refilled side, beside a log node that froze 8 s before | held: 0.3 s |
 
 Only read, and not run: the alerts, the gzip checks of `import`, and the fence of a replaced data center. Not checked: the live page, S3 archives, and erasure's deadlines of days.

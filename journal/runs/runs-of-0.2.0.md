@@ -69,7 +69,7 @@ In mid-move I killed all six log nodes at once, by mistake. Reads failed for 15 
 | 4.1 times | 4.4 GB, 0.89 GB | 4.4 GB, 2.51 GB | 77 to 152 ms |
 | 4.5 times | 4.6 GB | | 120 to 173 ms |
 
-- No node died, live writes kept up, and no answer was wrong as far as it went. 0.1.0's row nodes [died at 1.02 times](shapes.md). I stopped before the final check.
+- No node died, live writes kept up, and no answer was wrong as far as it went. 0.1.0's row nodes [died at 1.02 times](../shapes.md). I stopped before the final check.
 - **The 30 ms is missed, and ten times was not reached.** The row nodes were 75% busy, reading 110 MB a second, so flow control gave the import only 1,000 events a second.
   The log and gateway machines were full too: the list store missed 30 ms on them as well.
 - **A killed row node did not catch up in five minutes.** The other two could not carry its reads, so pages failed, so the pace stayed at 0.03, so it never returned. A serving copy

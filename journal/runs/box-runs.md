@@ -43,10 +43,10 @@ Both data centers and the generator share one 32-core AMD EPYC virtual machine a
 (ext4). Heaps total 50 GiB, or 78 GiB from 9171f17 on. Nothing else ran in the machine, and most of its
 memory had been touched beforehand. Each series used another machine of that kind. Times are in ms unless marked.
 
-**At 12cea88 the goals are met on a quiet machine, and missed on a host that withholds much CPU time.** [mock-moves](mock-moves.md),
-[sharing-cores](sharing-cores.md) and [heap-pages](heap-pages.md) have the causes.
+**At 12cea88 the goals are met on a quiet machine, and missed on a host that withholds much CPU time.** [mock-moves](../mock-moves.md),
+[sharing-cores](../sharing-cores.md) and [heap-pages](../heap-pages.md) have the causes.
 
-## The latest comparison: 12cea88 against [the baseline](baseline.md), 9171f17
+## The latest comparison: 12cea88 against [the baseline](../baseline.md), 9171f17
 
 `bin/feedshift bench --scale box --seed N --warm-up-s 10 --baseline-s 20 --after-s 15`, in the order shown, with the whole final check.
 No run had a wrong answer, a refused write or a failed read.
@@ -66,7 +66,7 @@ loop is on it, which no pace of ours prevents. The budget did not allow another 
 
 ## On quiet machines
 
-![Page and ack p99 through the move, for seed 611](../docs/box.svg)
+![Page and ack p99 through the move, for seed 611](../../docs/box.svg)
 
 No answer was wrong. The second series ran on a slower 32-core machine, with an uncommitted early form of the same changes and a final check of 1,000 feeds.
 

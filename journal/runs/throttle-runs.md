@@ -5,7 +5,7 @@ A script read the move's status and the machine's load once a second beside each
 
 ## Each part
 
-`bin/feedshift bench --scale box --seed 730100 --warm-up-s 15 --baseline-s 20 --after-s 15`, with a final check of 1,000 random feeds. The changes were an early form of [the fix](bugs/move-slows-acknowledgements.md).
+`bin/feedshift bench --scale box --seed 730100 --warm-up-s 15 --baseline-s 20 --after-s 15`, with a final check of 1,000 random feeds. The changes were an early form of [the fix](../bugs/move-slows-acknowledgements.md).
 
 | code | move | ack p99: baseline, move | their ratio | page p99, worst 10 s |
 | --- | --- | --- | --- | --- |

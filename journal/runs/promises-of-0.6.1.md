@@ -4,7 +4,7 @@ A model that wrote none of the code ran real processes on four cores, recorded w
 The ids are those of the outside checklist of promises, which the fault scripts cite too.
 
 **No event was lost and no answer was wrong.** On 0.6.0 it checked 124 of 197 promises, many only in part, and found two outages that are now fixed:
-[many partitions of small events](bugs/many-partitions-of-small-events-end-log-nodes.md) and [slow reads on a log disk](bugs/slow-reads-on-one-log-disk-stop-fresh-writes.md).
+[many partitions of small events](../bugs/many-partitions-of-small-events-end-log-nodes.md) and [slow reads on a log disk](../bugs/slow-reads-on-one-log-disk-stop-fresh-writes.md).
 
 Its runs were then repeated unchanged at 8fc8331, with the fresh seeds 131175844, 661883856, 232194004 and 926059437. All 121 promises that those cover held, within the same limits.
 The one later change of code, 8c849de, acts only after a partition of over a minute, which these runs do not make.

@@ -1,6 +1,6 @@
 # Release 0.3.0 on one machine
 
-[The docs](../docs/performance.md) have the figures that stand. These are the other runs, and what all of them showed. [One run](runs-of-0.3.0-separate.md) was on separate machines.
+[The docs](../../docs/performance.md) have the figures that stand. These are the other runs, and what all of them showed. [One run](runs-of-0.3.0-separate.md) was on separate machines.
 
 ## `box`
 
@@ -29,7 +29,7 @@ Each line is one run on a shared machine. Pages are µs: first, after live traff
 | 5eff1cf: three quarters of the spare memory | **3,400**, 637, 928 | 0.193 | the same with five files for content: 838, 631, 934; 0.223 |
 | 40c184c: one level for all files | 796, 931, 1,360 | 0.229 | 0.2.0: 1,480, 1,390, 2,280; 0.173 |
 
-The 3,400 was [a merge's result with no room](file-indexes.md#wrong-guesses). Five files gained nothing that one window of 48 s could show, since a single large merge decides it.
+The 3,400 was [a merge's result with no room](../file-indexes.md#wrong-guesses). Five files gained nothing that one window of 48 s could show, since a single large merge decides it.
 The last run's later pages and its merges cost more than the run before. I took that for old files growing back after every merge, and d0e8170 leaves room for merges, but I have not measured that change here.
 
 The floor of a quarter is far off. In a profile of a content node, lookups are now a third of a call, and the socket, TLS and waking threads about half. A page still makes three calls, and a feed's row is in all seven files.

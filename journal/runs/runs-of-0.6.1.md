@@ -44,7 +44,7 @@ Each had four cores of a shared machine.
 | the 104 outside scripts for the bugs of 0.4.0 | 8c849de, or 8fc8331 on two of the seven sets of cores | all passed |
 | seeds 84100001 to 84100100 of the simulation | 8c849de | all passed |
 | `chaos`, seeds 84100777 and 930107151, on a quiet machine | 8c849de | passed |
-| `chaos --seed 1469725491`, beside those | 8c849de | **failed,** by [a fault of its checker](bugs/chaos-forbids-a-rival-taken-on-old-disks.md) |
+| `chaos --seed 1469725491`, beside those | 8c849de | **failed,** by [a fault of its checker](../bugs/chaos-forbids-a-rival-taken-on-old-disks.md) |
 | `demo`, from a fresh clone | 8c849de | passed |
 
-[On a busy machine](bugs/first-reads-of-a-cluster-are-slow.md), `chaos` has failed on slow first reads.
+[On a busy machine](../bugs/first-reads-of-a-cluster-are-slow.md), `chaos` has failed on slow first reads.

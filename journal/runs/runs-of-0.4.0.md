@@ -14,9 +14,9 @@ A first try of the script, on 26 small machines, was stopped before its final ch
 | r3 | r2's second round, with a compiler flag | 0.27 and more | 10 + 6 | | | | about 148 s | | stopped before its check |
 
 - **r1** had the prototypes, and none of the rest. Some of its failed reads came from experiments on the running nodes: thread priorities and a profiler. They cannot be told apart from the others.
-  It showed [where a page's time goes](page-tail.md).
-- **r2** changed a switch every 12 s in its baseline and after the move, so its latencies are of no one setting. It showed [the compiler's stalls](compiler-stalls.md) and [the pace's faults](pace.md).
-  The fetch took 26 s, and the builds ended at 45 s. The other 93 s were catch-ups, digests and waves of cutovers, which led to [early digests](early-digests.md) and [shadow reads](shadow-reads.md).
+  It showed [where a page's time goes](../page-tail.md).
+- **r2** changed a switch every 12 s in its baseline and after the move, so its latencies are of no one setting. It showed [the compiler's stalls](../compiler-stalls.md) and [the pace's faults](../pace.md).
+  The fetch took 26 s, and the builds ended at 45 s. The other 93 s were catch-ups, digests and waves of cutovers, which led to [early digests](../early-digests.md) and [shadow reads](../shadow-reads.md).
 - **r2's final check counted 10,802 wrong answers, and proves nothing either way.** r3's traffic was started by mistake while it ran, and wrote events that it did not know.
 
 ### f1: all of the data, with one list copy of the content
@@ -114,10 +114,10 @@ A recorder and checker that share no code with the project ran under faults and 
 | --- | --- | --- | --- |
 | df37fc5, 101 | 74,447, 15,653, 11 | all held | not run |
 | ab07018, 1292714014 | 198,548, 41,127, 18 | all held | all held in 66,148 answers |
-| 7dd7552, 1469725491 | 149,074, 30,033, 18 | all held | **failed:** 12 right answers [took over a second](cold-start.md) in the first 3 s |
+| 7dd7552, 1469725491 | 149,074, 30,033, 18 | all held | **failed:** 12 right answers [took over a second](../cold-start.md) in the first 3 s |
 | 998ac3c, 383226891 | 147,969, 29,749, 18 | all held | all held in 73,059 answers |
 | 6880532, the last change to the code; 2515616927 | 142,012, 27,865, 17 | all held | all held in 71,976 answers, and in 69,702 with the seed that had failed. That was on a quieter machine, and mends nothing |
 
 Its trials found three faults. A refill passed over a deleted segment and lost 4,221 events, and a list node's rebuild in a partition overfilled the other side. Both are fixed, and have tests.
-Deletes in a full list store are [still slower than in 0.3.0](list-budget.md#limits). When both sides had filled while parted, 12 reads got 503 after the link returned in one trial, and none in another.
+Deletes in a full list store are [still slower than in 0.3.0](../list-budget.md#limits). When both sides had filled while parted, 12 reads got 503 after the link returned in one trial, and none in another.
 A post's first edit leaves its original text in the list store, where it counts as live.

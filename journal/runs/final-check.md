@@ -33,9 +33,9 @@ Every run is listed. **No answer was wrong and no saved event was lost. Four of 
 | 5 | 64 writers, each with 1,500 follows of authors with 300 posts, can still kill such a node as it fills. Its heap holds about 50 MB more than it counts. It restarts and serves. Larger heaps were not tried | the same script, in two of its last three runs | **open** |
 | 6 | A log node stops if its disk is full while it catches up: `IndexKeeper.committed` lets the error of `IdentityIndex.saveOldest` out | seed 7400769 | **open** |
 | 7 | A write that needs the archive gets 503 if its leader hands over just then, since `PartitionWriter.sendAlone` does not retry | seed -7399788 | **open** |
-| 8 | With a heap of 16 KiB, a long run's export outlasts the simulated client's 8 s | seed 7400601 | fixed [in the test](bugs/seeds-that-passed-by-another-course.md) |
+| 8 | With a heap of 16 KiB, a long run's export outlasts the simulated client's 8 s | seed 7400601 | fixed [in the test](../bugs/seeds-that-passed-by-another-course.md) |
 | 9 | The simulator took a power cut inside a future for a crash, and the sweep could not play a foreign folder | seed 7100283 | fixed in d83319a and 7430786 |
-| 10 | With one log node cut off, each brief refusal by a sound replica sent the stores back to the silent one for 400 ms. Cuts trailed, and a read that waited for one took 1.008 s | seed 7401002 | fixed: see [a silent replica](silent-replica.md) |
+| 10 | With one log node cut off, each brief refusal by a sound replica sent the stores back to the silent one for 400 ms. Cuts trailed, and a read that waited for one took 1.008 s | seed 7401002 | fixed: see [a silent replica](../silent-replica.md) |
 
 A replay's estimate of its size was 12% too low on the benchmark's data, since it leaves most counters out. The heap's reserve has to cover that.
 
@@ -75,7 +75,7 @@ Meanwhile shards move and roll back, and nodes are killed, frozen, cut off, wipe
 
 ## What is not judged
 
-Beyond the limits in [guarantees](../docs/guarantees.md#how-the-checker-works):
+Beyond the limits in [guarantees](../../docs/guarantees.md#how-the-checker-works):
 
 - In `chaos`, any node fault excuses every failed or slow call until 3 s after it ends. So "writes taken" judged only 5,000 to 6,000 writes in each run.
 - Simulated nodes have no set heap, so no seed reaches a full list store. No kept test fills a real one.

@@ -1,7 +1,7 @@
 # The figures of release 0.2.0
 
-[The benchmark](../docs/benchmark.md) defines the workload and the figures. [Peers](../docs/peers.md) and
-[call costs](../docs/call-costs.md) have pages of their own.
+[The benchmark](../../docs/benchmark.md) defines the workload and the figures. [Peers](../../docs/peers.md) and
+[call costs](../../docs/call-costs.md) have pages of their own.
 
 ## Full scale
 
@@ -9,7 +9,7 @@
 but a row copy is larger, and a page from a cold cache costs much more. The whole workload did not fit. Half of it ran to the end with right answers.
 
 Each ran once, on small shared virtual machines in two sites 60 ms apart, taken as they came. Nodes had `deploy`'s defaults, TLS between them and
-[tuned machines](../docs/deploying.md#tuning-a-machine), and did not run as root. Ten more machines sent the load, over plain HTTP. Each data center had 11 log nodes of 3 cores,
+[tuned machines](../../docs/deploying.md#tuning-a-machine), and did not run as root. Ten more machines sent the load, over plain HTTP. Each data center had 11 log nodes of 3 cores,
 3 control nodes of 1, and 8 list nodes and 6 gateways of 4, with 4 GiB a core. Baselines lasted 45 s. [The journal](runs-of-0.2.0.md) has the causes, and the fixes made since.
 
 | | `--scale full --seed 61 --keep-list` | `--fraction 0.5 --seed 63` | floor at full scale |
@@ -39,7 +39,7 @@ Each ran once, on small shared virtual machines in two sites 60 ms apart, taken 
 | row | 1.1, 3.0 | 1,500, 23,100 | 7.4 GB |
 | gateway | 0.8, 1.1 | 47,000, 59,100 | 8.0 GB |
 
-Cores used are the processes' own. [The virtual network](../docs/scaling.md#measured-costs) takes more. Faults at this scale and a run on 1,000 machines have not been measured for that release.
+Cores used are the processes' own. [The virtual network](../../docs/scaling.md#measured-costs) takes more. Faults at this scale and a run on 1,000 machines have not been measured for that release.
 
 ## More data than memory
 
@@ -82,5 +82,5 @@ of 10,000 feeds. None had a wrong answer, a refused write or a failed read. All 
 | 15,000 and 250 | `--unbatched` | 137M | 30.1 s | 305 | 1.05 |
 
 The highest rate that held the floors was 60,000 events with 4,000 pages a second. Without the throttle the move is quicker, and acks miss their floor.
-Gathered key by key, the row store's median page takes 289 ms, against 5.7. [A test](../docs/testing.md#proof-that-the-checks-can-fail) plants the third hazard, a backfill that overwrites.
+Gathered key by key, the row store's median page takes 289 ms, against 5.7. [A test](../../docs/testing.md#proof-that-the-checks-can-fail) plants the third hazard, a backfill that overwrites.
 A disk that stalls holds up acks, and can hold up pages too. [The journal](box-runs.md) has every run.

@@ -9,7 +9,7 @@ that, replaced the worst ones, and put list nodes and gateways on the quietest. 
 
 Fraction 0.02, 12,000 events and 1,200 pages a second. 41.9M entries moved in 44 s. Page p99 was 37 ms before
 the move and 268 ms at worst, and nothing was wrong. A packet cost about 45 µs in the process and as much again in
-the virtual network, which led to [packet pacing](packets.md).
+the virtual network, which led to [packet pacing](../packets.md).
 
 I went from there straight to 254 cores, with no step at 32. That was a mistake: every fault below depends on
 the data's size against a node's memory, and a middle step with small heaps would have shown most of them.
@@ -19,7 +19,7 @@ the data's size against a node's memory, and a middle step with small heaps woul
 Fractions 0.05 and 0.02. Both collapsed in their first seconds. Cold code answered slowly, the generator opened
 a connection for each waiting request, and accepting those took the gateways' cores. The checker counted 48 and 1
 posts that were not visible within 3 s, which are wrong answers. After them the generator's connections were
-bounded, reads ramp up in a warm-up, and [nodes rehearse](rehearsal.md).
+bounded, reads ramp up in a warm-up, and [nodes rehearse](../rehearsal.md).
 
 ## Run 1: 6c67d0e, seed 11
 
@@ -29,7 +29,7 @@ In each data center 12 log, 3 control, 8 list, 9 row and 8 gateway machines; 48 
 - 2,421,339,643 entries were moved and verified in **608.7 s**. Fetching took about 320 s and building 110 s.
   Each row node scanned the log for itself: one log replica derived 429M events for a partition of 62M, and starved for 213 s.
   Hence the relays.
-- After the cutover the row store [read from a cold disk](row-cache.md): pages took 0.5 to 2.5 s, or got 503.
+- After the cutover the row store [read from a cold disk](../row-cache.md): pages took 0.5 to 2.5 s, or got 503.
 - I stopped it before the final check. No wrong answer had been seen.
 
 ## Run 2: 5eba3a2, seed 12
@@ -41,7 +41,7 @@ The same shape, with a cut every 100 ms.
 - Catching up wasted about 130 s on cold follower rows.
 - During verification the list heaps were 85% full, and their collections gave 60 to 250 ms. Lowering the list
   workers' priority changed nothing.
-- The row heaps [filled](row-cache.md#what-the-second-full-scale-run-corrected): pages took 1 to 3 s, and some failed.
+- The row heaps [filled](../row-cache.md#what-the-second-full-scale-run-corrected): pages took 1 to 3 s, and some failed.
 - 2,482,450,302 entries were moved and verified in **734.1 s**. I stopped it before the final check. No wrong answer had been seen.
 - The throttle stayed at full pace while acks were 1.5 to 2 times their baseline, so it did little here.
 
@@ -71,8 +71,8 @@ Nine list nodes and seven gateways, to give the list heaps room; 45 shards. The 
 
 The machines. On this later day a round trip inside a site took 0.6 to 1.5 ms instead of 2, and none lost more than a few
 percent to its neighbours. **So much of the gain over run 3 is not ours**, and I did not run the old code again to say how much.
-The code had [rationed hedges](read-path.md#hedges-that-kept-an-overload-going), [a directory](post-directory.md) that the collector need
-not trace, and cutovers that [keep within their evidence](README.md#control). Runs 4 to 6 have run 3's shape and 10 load machines.
+The code had [rationed hedges](../read-path.md#hedges-that-kept-an-overload-going), [a directory](../post-directory.md) that the collector need
+not trace, and cutovers that [keep within their evidence](../README.md#control). Runs 4 to 6 have run 3's shape and 10 load machines.
 
 A rehearsal of cb5e370 came first, on 8 machines with 24 cores: 40.7M entries in 56 s under 3,200 pages a second, none
 wrong. Its western two-core machines were overloaded throughout, with a worst page p99 of 1,036 ms. It only tested the scripts.
@@ -93,12 +93,12 @@ had shortened phases and kept the list nodes, and runs 4, 5 and 6.2 were built w
 
 The loads took 360, 325 and 351 s.
 
-**Run 4** was the first to reach its end. Its tail was [stalled links](stalled-links.md), and then [cold reads](row-cache.md#third-try-old-bodies-apart-in-one-range).
+**Run 4** was the first to reach its end. Its tail was [stalled links](../stalled-links.md), and then [cold reads](../row-cache.md#third-try-old-bodies-apart-in-one-range).
 After it I probed 36 four-core machines in each site, dropped the worst 6, and put gateways and list nodes on the quietest. That flatters the later runs.
 
-**Run 5** tried [several settings at once](packets.md#measured-again-on-quieter-machines), the worse ones in the west. All row nodes ran out
+**Run 5** tried [several settings at once](../packets.md#measured-again-on-quieter-machines), the worse ones in the west. All row nodes ran out
 of heap in mid-move. I restarted them twice, and the move went on from their files. A restarted node replays its shards one after another, since each
-was saved at another position, and that took about two minutes. [They now share it](catching-up.md#after-a-restart).
+was saved at another position, and that took about two minutes. [They now share it](../catching-up.md#after-a-restart).
 
 **Run 6.1** showed that the throttle did nothing to spare the log: at a pace of 0.27 the fetch was as fast as ever, and acks took 40 ms. Relays
 fetched chunks early, so a step saw quick fetches and rested little. After the move, one gateway's whole network stalled for 3 s, which gave
@@ -120,7 +120,7 @@ The round's worst window was none of these. A write stall of 2 s at 196 s held a
 
 **Run 6.4** was the control run. Unthrottled, the east moved 2.78B entries in about 160 s, and its ack p99 was 35 to 48 ms while the log was read, against
 27 to 35 throttled. That is twice the usual 22 ms and not the four times that were feared, since background threads still have a low priority. I restarted
-the west's row nodes in mid-move, for [an experiment](row-cache.md#cold-reads-stay-on-the-network-threads). Then came two tests, which overlapped by my mistake:
+the west's row nodes in mid-move, for [an experiment](../row-cache.md#cold-reads-stay-on-the-network-threads). Then came two tests, which overlapped by my mistake:
 
 - **Capped memory failed.** One eastern team restarted with a heap of 6.4 GB and 1.4 GB of page cache, for 16 GB of data on each node. Follows no longer fitted the
   cache, fan-out read 20,000 to 42,000 blocks a second, and the nodes did not keep up with the cuts.
@@ -144,14 +144,14 @@ list node and one gateway fewer in each data center. Ack p99 fell to 20 ms befor
 
 ## Run 8: 766e8eb, seed 35
 
-Run 7's shape and method, with [mock moves](mock-moves.md), a cheaper backfill and [cuts fetched ahead](catching-up.md). It was the last run that the budget allowed.
+Run 7's shape and method, with [mock moves](../mock-moves.md), a cheaper backfill and [cuts fetched ahead](../catching-up.md). It was the last run that the budget allowed.
 [The figures](figures-of-0.1.0.md#full-scale). Run 7's were 210 s, a worst page p99 of 16.1, 24.1 and 27.9 ms before, in and after the move, and an ack ratio of 1.12.
 
 - The move took 163 s at 20.1 ms, and the whole run held the floor, at 28.3 ms. The baselines were alike, so the machines probably were too. It is still one run against one.
 - Until the first cutover, the page p99 was within about 1 ms of the baseline's. The move's worst window is simply the row store serving.
 - 80 shards had moved at 147 s, and one slow row node again held the last 16, this time for 16 s.
 - **7,954 writes got 429**, which run 7 did not have. Those that were logged came in the warm-up's second second, 4 s after the load had ended and over two minutes before the move. The
-  east's stores stood still for about 2 s. I think that the first live cut made the list nodes fold the load's last large cuts at once, [as a replay's once did](sharing-cores.md#smaller-causes),
+  east's stores stood still for about 2 s. I think that the first live cut made the list nodes fold the load's last large cuts at once, [as a replay's once did](../sharing-cores.md#smaller-causes),
   but I did not show it, and it is not mended.
 - The cutover's 105 ms is one page that was in flight near a cutover. In run 7 it was 38.
 
@@ -179,7 +179,7 @@ A second try, with three gateways and a true half, never began: one of the added
 | --- | --- | --- |
 | page p99 of 20 ms on the row store, against 15 | two round trips of 2 ms, and a gather that waits for the slowest of three nodes' cold reads | keep hot posts' counters beside the feeds, so that most pages need one round trip |
 | the seconds after the eviction | cold reads of feeds and old bodies all at once | a cache of single cells, filled before the cutover |
-| capped memory | fan-out reads a follower row for each post, and these rows are half of the cache | [follows without times and ids](row-cache.md#third-try-old-bodies-apart-in-one-range) in the cache, and batched reads of a cut's cold rows |
+| capped memory | fan-out reads a follower row for each post, and these rows are half of the cache | [follows without times and ids](../row-cache.md#third-try-old-bodies-apart-in-one-range) in the cache, and batched reads of a cut's cold rows |
 | 128 cores | memory, not CPU: the processes use 56 of 256 cores in the move | two row copies until `finish`, and the third on the freed list machines |
 | pages of seconds while catching up | the stores apply five times the usual rate, at the priority of reads | apply a backlog at a lower priority, in larger cuts, which cost 0.7 µs an event instead of 1.2 |
 | 429 just after a load | probably one large fold on the list nodes | fold while no cuts come |

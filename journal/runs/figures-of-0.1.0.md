@@ -7,7 +7,7 @@ They are kept for comparison. The full-scale run was the best of eight. A repeat
 `bench --scale full --seed 35` ran once at 766e8eb, on 74 virtual machines with 256 cores in two sites 60 ms apart, from 10
 more machines. Each data center had 11 log nodes of 3 cores, 3 control nodes of 1, and 8 list nodes, 9 row
 nodes and 6 gateways of 4, with 4 GiB a core. There were 48 shards, 11 partitions, a cut every 100 ms, no TLS,
-and [tuned machines](../docs/deploying.md#tuning-a-machine). The hosts were shared: of 32 four-core machines in each site, the 4 slowest in a
+and [tuned machines](../../docs/deploying.md#tuning-a-machine). The hosts were shared: of 32 four-core machines in each site, the 4 slowest in a
 short probe were left out, and gateways and list nodes got the fastest. It kept 300,000 events, 20,000 pages and 10,000 counter reads a second.
 
 ![Page and ack p99 through the move](full-scale.svg)
@@ -36,7 +36,7 @@ after it. A stall of one machine's whole network can raise a window to over a se
 | row | 72 | 0.2, 24.8, 24.0 | 279 GB | 262 GB |
 | gateway | 48 | 5.3, 5.4, 5.5 | 33 GB | none |
 
-Cores used are the processes' own. [The virtual network](../docs/scaling.md#measured-costs) takes more.
+Cores used are the processes' own. [The virtual network](../../docs/scaling.md#measured-costs) takes more.
 
 ### Faults at full scale
 
@@ -57,7 +57,7 @@ Each was tried once under the same load. The first three followed that run, on t
 
 `bench --fraction 0.1 --seed 42 --warm-up-s 40 --baseline-s 25 --after-s 25` ran once at cd900fe, on 968 one-core virtual machines of 4 GiB in two sites
 60 ms apart, from 32 more. Each data center had 3 control, 72 log, 12 list and 360 row nodes and 37 gateways, with 24 shards, 24 partitions, 30 row copies, a cut
-every 400 ms, no TLS and tuned machines. **That is a tenth of the data and rates**, since [the whole does not fit such machines](../docs/scaling.md#a-thousand-machines).
+every 400 ms, no TLS and tuned machines. **That is a tenth of the data and rates**, since [the whole does not fit such machines](../../docs/scaling.md#a-thousand-machines).
 It kept 30,000 events and 2,000 pages a second. [Its last line](thousand-0.1.0.json) is kept.
 
 ![Page and ack p99 through the move, on 1,000 machines](thousand.svg)

@@ -1,7 +1,7 @@
 # The figures of release 0.3.0
 
-[The benchmark](../docs/benchmark.md) defines the workload and the figures. [Peers](../docs/peers.md) and
-[call costs](../docs/call-costs.md) have pages of their own, measured with release 0.2.0.
+[The benchmark](../../docs/benchmark.md) defines the workload and the figures. [Peers](../../docs/peers.md) and
+[call costs](../../docs/call-costs.md) have pages of their own, measured with release 0.2.0.
 
 **Pages stay fast through a move on one machine, but the move misses its time everywhere.** Its throttle slows it for bursts of latency that it may not cause.
 The full scale has not been run with this release. [Release 0.2.0 failed there](figures-of-0.2.0.md#full-scale), and [0.1.0 moved in 163 s](figures-of-0.1.0.md).
@@ -36,7 +36,7 @@ These `standard` runs alternated, on a machine that did nothing else. No call fa
 ## Separate machines
 
 `bench --fraction 0.2 --seed 71 --baseline-s 45` ran once with each release, on the same 20 virtual machines of 4 cores in two sites 60 ms apart, taken as they came. Two more sent the load.
-Nodes had `deploy`'s roles and defaults, TLS between them and [tuned machines](../docs/deploying.md#tuning-a-machine), and did not run as root. Each store node had about four fifths of its load at full scale.
+Nodes had `deploy`'s roles and defaults, TLS between them and [tuned machines](../../docs/deploying.md#tuning-a-machine), and did not run as root. Each store node had about four fifths of its load at full scale.
 No call failed, and no answer was wrong. [The journal](runs-of-0.3.0-separate.md) has each role's CPU, memory and disk.
 
 | | 2270d89 | 0.1.0 |
@@ -51,7 +51,7 @@ In this release's worst window, two gateway machines lost 12 to 26% of their tim
 
 ## One node at its full size
 
-These are from [`bench node --against`](../docs/benchmark.md#one-node-at-its-full-size) on a shared machine, so only the ratios carry over. The row node's are of 40c184c, and the others of 1c83ec0.
+These are from [`bench node --against`](../../docs/benchmark.md#one-node-at-its-full-size) on a shared machine, so only the ratios carry over. The row node's are of 40c184c, and the others of 1c83ec0.
 
 | | this release | 0.2.0 | ratio | floor |
 | --- | --- | --- | --- | --- |

@@ -26,7 +26,7 @@ The phases are those of 0.4.0's comparison with 0.3.0, and shorter than the defa
 | 199fe28 | median | 102.3M | 96.7 s | 79.2 s | 14.6 | 9.9, 30.3 | 3.06 | 14.1 |
 | da8c6ac | median | 104.1M | 96.2 s | 85.4 s | 22.0 | 9.9, 17.3 | 1.79 | 14.0 |
 
-- **The worst page p99 got worse,** by 1.5 to 2.0 times in each pair, and the ranges do not overlap. One run missed the floor of 30. The phase of the worst window was not kept, and [the likely cause](bugs/first-second-of-a-move-slows-pages.md) is the move's first second.
+- **The worst page p99 got worse,** by 1.5 to 2.0 times in each pair, and the ranges do not overlap. One run missed the floor of 30. The phase of the worst window was not kept, and [the likely cause](../bugs/first-second-of-a-move-slows-pages.md) is the move's first second.
 - **The move's time shows no clear change.** Both commits took from about 80 to 105 s, against a floor of 60.
 - **A move still slows acknowledgements.** The median ratio fell, but da8c6ac also had the worst run, so no gain is shown. No run met the floor of 1.25.
 - **A whole run's median CPU time rose by 6.5%,** from 5,518 to 5,876 s. The ranges overlap: 5,314 to 5,808, and 5,367 to 5,992.
@@ -38,5 +38,5 @@ The phases are those of 0.4.0's comparison with 0.3.0, and shorter than the defa
 `simulation/sweep 8530000 400 3` ran fresh seeds at da8c6ac, and **399 of 400 passed.** None of them has an archive, which takes a negative seed.
 
 Seed 8530384 broke the rule `well formed`, and did so again when run alone. A refresh got 410 because an unfollow came between two of its pages, and the checker did not allow that answer.
-The fault was the checker's: it had dropped the first page with its lost data center. be14e54 [corrects it](bugs/refresh-skips-a-post-after-an-unfollow.md).
+The fault was the checker's: it had dropped the first page with its lost data center. be14e54 [corrects it](../bugs/refresh-skips-a-post-after-an-unfollow.md).
 The seed passes at da8c6ac with that change alone, and at 411293f. The other 399 were not run again.

@@ -28,7 +28,7 @@ Release 0.4.0 (199fe28) and f6ea37f took turns, with `standard` traffic. **f6ea3
 | 199fe28 | median | 102.3M | 99 s | 88.3 s | 10.9, 56.6 | **5.20** | 15.6 | | | |
 | f6ea37f | median | 106.5M | 98 s | 179.4 s | 9.6, 13.4 | 1.34 | 16.6 | | | |
 
-- **A move slows acknowledgements less, and takes twice as long.** Neither pair of ranges overlaps. That is the trade of [the throttle's repair](bugs/move-slows-acknowledgements.md).
+- **A move slows acknowledgements less, and takes twice as long.** Neither pair of ranges overlaps. That is the trade of [the throttle's repair](../bugs/move-slows-acknowledgements.md).
   Only one run met the floor of 1.25, and it had the slowest baseline of the three.
 - **The worst page p99 shows no clear change.** No worst window held the move's first second, whose page p99 was 15 to 22.
 - **0.4.0's failed calls were writes with no answer in 2 s.** Acks stalled on both sides, 47 to 50 s into the move. The host withheld the most time in that run, so the release may not be the only cause.

@@ -50,7 +50,7 @@ record RunState(
       boolean same =
           state.cluster == fresh.cluster
               && state.seed == fresh.seed
-              && state.shape == fresh.shape
+              && state.shape.hasEventsOf(fresh.shape)
               && state.scale.equals(fresh.scale);
       return same ? state : fresh;
     } catch (JacksonException e) {

@@ -1,5 +1,6 @@
 package feedshift.harness;
 
+import java.util.EnumSet;
 import java.util.List;
 
 /** The kinds of traffic that a run can have. All of them share the standard history and mix. */
@@ -30,6 +31,11 @@ enum Shape {
           List.of(
               ImportedEvents.stream(scale, dice, Pace.onDemand(Math.min(5000, scale.actives()))));
     };
+  }
+
+  /** Whether both have the same events, so that a round of one can follow a round of the other. */
+  boolean hasEventsOf(Shape other) {
+    return this == other || EnumSet.of(STANDARD, APP).containsAll(List.of(this, other));
   }
 
   /** How many users this shape has beyond the scale's own. */

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -359,6 +360,18 @@ class BenchCommandTest {
           "{\"format\":1,\"crc32c\":%d,\"state\":%s}".formatted(crc(state), state));
       assertThat(state(cluster).rounds())
           .containsExactly(new Round(1_780_000_000_000L, 300, 2, true));
+    }
+  }
+
+  @Test
+  void onlyTheStandardAndTheAppShapeShareAHistory() throws IOException {
+    try (MockCluster cluster = new MockCluster()) {
+      state(cluster).withLoad(1.5).write(dir.resolve("bench-state.json"));
+      for (Shape shape : Shape.values()) {
+        assertThat(state(cluster, "--shape " + shape.name().toLowerCase(Locale.ROOT)).hasHistory())
+            .as("%s", shape)
+            .isEqualTo(shape == Shape.STANDARD || shape == Shape.APP);
+      }
     }
   }
 

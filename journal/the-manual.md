@@ -22,4 +22,4 @@ No rule or limit was dropped for the sake of length. Past releases' figures went
 
 ## Grafana
 
-The dashboard is one JSON file of stock panels. Tests check that each query parses, that real nodes export each metric, and that each procedure which it names exists. Nobody has loaded it into Grafana itself yet.
+The dashboard is one JSON file of stock panels. Tests check that each query parses, that real nodes export each metric, and that each procedure which it names exists. All 21 queries also gave series from a Prometheus that watched a local cluster through a move. Nobody has loaded the file into Grafana itself yet.

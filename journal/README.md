@@ -235,6 +235,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [runs/where-the-time-goes-in-0.10.0](runs/where-the-time-goes-in-0.10.0.md) | each stage of a move at full scale against its limit, and why the last machines were last |
 | [runs/where-the-time-goes-in-0.11.0](runs/where-the-time-goes-in-0.11.0.md) | the same after the quorum, the packed files and the second list copy, and what still stands in the way |
 | [runs/where-the-time-goes-in-0.12.0](runs/where-the-time-goes-in-0.12.0.md) | two runs on 24 row machines a side, and a lost zone, a power cut and a partition at the full rates |
+| [runs/twice-the-peak](runs/twice-the-peak.md) | a move at 600,000 events and 40,000 pages a second, and the `app` shape at full scale |
 | [runs/ci-of-0.12.0](runs/ci-of-0.12.0.md) | the stages of CI before 0.12.0, and three scripts that failed on a busy host |
 | [runs/ci-of-0.11.0](runs/ci-of-0.11.0.md) | its CI runs, and what they found |
 | [promises-of-0.6.1](promises-of-0.6.1.md), [promises-of-0.9.3](promises-of-0.9.3.md) | each promise, how it was checked, and the result |

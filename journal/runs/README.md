@@ -33,5 +33,6 @@ Each entry records measurements or checks of one commit, the worse runs too. [Pe
 | [what-a-log-machine-spends](what-a-log-machine-spends.md) | What do syncs, packets and merges cost a log machine? |
 | [what-a-page-waits-for](what-a-page-waits-for.md) | What does each part of a page take at the full rates, and why are there no leases? |
 | [the-stall-after-an-eviction](the-stall-after-an-eviction.md) | Why do pages stall after the page cache is emptied? |
+| [twice-the-peak](twice-the-peak.md) | How does a move fare at twice the peak, and with the `app` shape at full scale? |
 | [five-hundred-machines](five-hundred-machines.md) | Why do one-core machines miss the floors? |
 | [overlapping-procedures](overlapping-procedures.md) | What breaks when an operator's procedures overlap? |

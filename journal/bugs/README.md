@@ -489,6 +489,7 @@ Scripts: `faults/stores`.
 - [A saved fetch kept a shard's changes under a later range](saved-fetch-keeps-a-shard-past-its-range.md)
 - [A store that stands still gets all writes refused](store-that-stands-still-refuses-all-writes.md)
 - [A survey for garbage erased sound row copies](survey-erases-sound-row-copies.md)
+- [A cursor made a sound copy look damaged](a-cursor-makes-a-sound-copy-look-damaged.md)
 - [An import of popular authors' posts filled a list node that had held it](weighted-import-fills-a-list-node.md)
 - [An unfollow frees nothing in a full list store](unfollow-frees-nothing-in-a-full-list-store.md)
 - [Deletes stall a full list store](deletes-stall-a-full-list-store.md)

@@ -1,5 +1,7 @@
 package feedshift.views.feeds;
 
+import feedshift.core.feed.FeedKey;
+import org.jspecify.annotations.Nullable;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.DamagedData;
@@ -30,6 +32,7 @@ public final class RowSum {
   /** The first so many parts have entries left. */
   private int open;
 
+  private @Nullable FeedKey wholeAfter;
   private boolean isStarted;
   private long replaced;
   private long bytesOpened;
@@ -45,6 +48,15 @@ public final class RowSum {
 
   /** Starts on a row's parts, oldest first, and reads their markers. */
   public void start(List<? extends Table.RowPart> runs) {
+    start(runs, null);
+  }
+
+  /**
+   * The same for parts that may lack any of their entries up to a place. What this gives up to that
+   * place means nothing.
+   */
+  void start(List<? extends Table.RowPart> runs, @Nullable FeedKey wholeAfter) {
+    this.wholeAfter = wholeAfter;
     markers.clear();
     open = 0;
     replaced = 0;
@@ -160,7 +172,7 @@ public final class RowSum {
         advance(i);
       }
     }
-    if (Math.abs(balance) > 1) {
+    if (Math.abs(balance) > 1 && (wholeAfter == null || current.orderAgainst(wholeAfter) > 0)) {
       throw new DamagedData("a feed entry was applied twice");
     }
     current.isRemoval = balance < 0;

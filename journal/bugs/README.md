@@ -369,6 +369,7 @@ Scripts: `faults/refill`.
 
 Scripts: `faults/replicas`.
 
+- [A stall that all nodes shared set off hand-overs](a-shared-stall-sets-off-hand-overs.md)
 - [A bad sector across the commit point was never mended](bad-sector-across-the-commit-point-is-never-mended.md)
 - [A bad sector in a Raft log's newest file ended the node](bad-sector-in-the-newest-log-file.md)
 - [A brief read error at a start kept a side down](brief-read-error-at-a-start-keeps-a-side-down.md)

@@ -11,7 +11,8 @@ A gateway failed `/readyz` as soon as one status of control showed a shard witho
 - Control has a new leader, which has heard from no store yet. A rolling restart always brings that, and a busy host makes it last longer.
 - All copies of a shard trail by half a second, or have not reported for 600 ms.
 
-Reads only wait a little in both cases. The rule is older than 0.12.0. We first suspected that release's shorter rehearsal after an outage, which had no part in it.
+Reads only wait a little in both cases. The failed runs' logs were not kept. But in those of runs that passed, on 0.11.0 as on 0.12.0, nodes turn unready for a quarter of a second just as control's leader changes, and the order for a refill and its end start a new leadership too.
+We first suspected 0.12.0's shorter rehearsal after an outage, and found no sign of it.
 
 ## Fix
 

@@ -1,12 +1,12 @@
 package feedshift.views.feeds;
 
 import feedshift.core.feed.FeedKey;
-import org.jspecify.annotations.Nullable;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up the runs of one feed's row, entry by entry, so a row of any length takes little memory.

@@ -1,6 +1,6 @@
 # The gateways' hot set
 
-Current. [The manual's page](../docs/hot-set.md) says how it works. This is why.
+Current. [The manual's page](../docs/internals/hot-set.md) says how it works. This is why.
 
 ## The problem
 

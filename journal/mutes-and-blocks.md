@@ -1,6 +1,6 @@
 # Mutes and blocks
 
-Current. [The manual's page](../docs/blocking.md) says what an app sees.
+Current. [The manual's page](../docs/moderation.md#mutes-and-blocks) says what an app sees.
 
 ## The problem
 

@@ -84,4 +84,4 @@ rose from 9 to 52 during the run. In run 8 `/readyz` took 20.8 ms at 10x, agains
 ## Release 0.2.0
 
 A run at 6c49f3d met a load of about 120, and its row store's calls were up to five times slower at the small size than at the large one. The run at b1a93a1, at
-a load of 12 to 39, is the table in [docs/call-costs.md](../docs/call-costs.md). In both, only a batch of 10,000 events grew more than tenfold, since it is paced as an import.
+a load of 12 to 39, is the table in [its own entry](runs/call-costs-of-0.2.0.md). In both, only a batch of 10,000 events grew more than tenfold, since it is paced as an import.

@@ -1,6 +1,6 @@
 # Takedowns
 
-Current. [The manual's page](../docs/takedowns.md) says what an app sees.
+Current. [The manual's page](../docs/moderation.md#takedowns) says what an app sees.
 
 ## The problem
 

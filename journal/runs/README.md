@@ -18,7 +18,7 @@ Each entry records measurements or checks of one commit, the worse runs too. [Pe
 | 0.5.0 | | [cost of the fixes](runs-of-0.5.0.md) | |
 | 0.4.0 | [figures](figures-of-0.4.0.md) | [every run](runs-of-0.4.0.md) | |
 | 0.3.0 | [its run](runs-of-0.3.0-separate.md) | [every run](runs-of-0.3.0.md), [figures](figures-of-0.3.0.md) | |
-| 0.2.0 | [every run](runs-of-0.2.0.md), [figures](figures-of-0.2.0.md) | [every run](box-runs.md), and what stalls a move on one disk | [each promise](final-check.md) |
+| 0.2.0 | [every run](runs-of-0.2.0.md), [figures](figures-of-0.2.0.md) | [every run](box-runs.md), [the other calls](call-costs-of-0.2.0.md) | [each promise](final-check.md), [what faults cost](first-fault-runs.md) |
 | 0.1.0 | [every run](full-scale-runs.md), [figures](figures-of-0.1.0.md) | | |
 
 ## Runs that answer one question

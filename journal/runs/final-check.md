@@ -75,7 +75,7 @@ Meanwhile shards move and roll back, and nodes are killed, frozen, cut off, wipe
 
 ## What is not judged
 
-Beyond the limits in [guarantees](../../docs/guarantees.md#how-the-checker-works):
+Beyond the limits in [guarantees](../../docs/internals/fault-run.md#how-the-checker-works):
 
 - In `chaos`, any node fault excuses every failed or slow call until 3 s after it ends. So "writes taken" judged only 5,000 to 6,000 writes in each run.
 - Simulated nodes have no set heap, so no seed reaches a full list store. No kept test fills a real one.

@@ -1,6 +1,6 @@
 # How a backlog enters the cuts
 
-Current. It adds to [flow-control](flow-control.md) and [catching-up](catching-up.md).
+Current, but [starved stores](bugs/starved-stores-are-buried-by-a-backlog.md) have changed when the slow start begins, and what counts as a standstill. It adds to [flow-control](flow-control.md) and [catching-up](catching-up.md).
 
 ## The problem
 

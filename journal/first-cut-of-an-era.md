@@ -1,6 +1,6 @@
 # The first cut after a restart of control
 
-Current.
+Current, but the first cut now takes [a smaller part](bugs/starved-stores-are-buried-by-a-backlog.md) than 2,500 events beyond what it must.
 
 ## The problem
 

@@ -143,6 +143,7 @@ Scripts: `faults/links`.
 - [One machine with a wrong MTU stopped its data center](one-small-mtu-stops-a-data-center.md)
 - [One node without a route parted the data centers](one-node-without-a-route-parts-the-data-centers.md)
 - [The end of one side's control outage stalls the other side](end-of-a-control-outage-stalls-the-other-side.md)
+- [Starved stores were buried by a backlog](starved-stores-are-buried-by-a-backlog.md)
 - [The mirror took one sync for each pull](mirror-takes-one-sync-for-each-pull.md)
 
 ## The move

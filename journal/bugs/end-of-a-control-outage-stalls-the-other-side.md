@@ -1,4 +1,4 @@
-Partly outdated: [the first cut of an era](../first-cut-of-an-era.md) has replaced the rule for which cuts stay whole, and closed what is called open here.
+Partly outdated: [the first cut of an era](../first-cut-of-an-era.md) has replaced the rule for which cuts stay whole, and closed what is called open here. The parts are [smaller now](starved-stores-are-buried-by-a-backlog.md).
 
 # The end of one side's control outage stalls the other side
 

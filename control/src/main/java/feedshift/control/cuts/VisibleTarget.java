@@ -26,12 +26,19 @@ public final class VisibleTarget {
   /** Reads fail if a catch-up shows nothing new for this long, or home events take longer. */
   private static final long CATCH_UP_PATIENCE_MILLIS = 3000;
 
+  /**
+   * A catch-up waits this long if no shard moves, since going on would then help no read, and only
+   * bury stores that are slow. It ends because a side that trails slows the other's writes.
+   */
+  private static final long STANDSTILL_PATIENCE_MILLIS = 30_000;
+
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
   private final StoreLedger ledger;
   private final StoreNodeTracker fleet;
   private final CutTimes times;
   private final CutPlanner planner;
+  private final long startedAt;
   private final boolean[] passedOver;
 
   /** For each shard, the highest cut that a serving copy has applied, and when it did. */
@@ -39,12 +46,16 @@ public final class VisibleTarget {
 
   private final long[] appliedAt;
 
+  /** The latest of those times, among the shards that have a copy. */
+  private long anyAppliedAt;
+
   public VisibleTarget(
       StoreLedger ledger, StoreNodeTracker fleet, CutTimes times, CutPlanner planner) {
     this.ledger = ledger;
     this.fleet = fleet;
     this.times = times;
     this.planner = planner;
+    startedAt = fleet.now();
     passedOver = new boolean[ledger.shards().size()];
     applied = new long[passedOver.length];
     appliedAt = new long[passedOver.length];
@@ -62,8 +73,14 @@ public final class VisibleTarget {
       Shard shard = ledger.shard(number);
       long limit = limit(number, shard.readable() & Shard.storeOf(shard.epoch()), overdue);
       target = Math.min(target, limit);
-      lag = worksOn(number) ? Math.max(lag, times.lag(applied[number], fleet.now())) : lag;
-      slowest = worksOn(number) ? Math.min(slowest, applied[number]) : slowest;
+      if (setsThePace(number)) {
+        lag = Math.max(lag, times.lag(applied[number], fleet.now()));
+        slowest = Math.min(slowest, applied[number]);
+      }
+      if (applied[number] < 0 && limit < 0) {
+        // Its nodes have yet to report to this leader, and may have applied none of its cuts.
+        lag = Math.max(lag, fleet.now() - startedAt);
+      }
       areAllSlow &= passedOver[number] && worksOn(number);
     }
     planner.noteStores(lag, ledger.newest().number() - slowest);
@@ -81,6 +98,7 @@ public final class VisibleTarget {
     if (live != 0 || best != applied[shard]) {
       applied[shard] = best;
       appliedAt[shard] = fleet.now();
+      anyAppliedAt = best < 0 ? anyAppliedAt : fleet.now();
     }
     if (live != 0) {
       passedOver[shard] = false;
@@ -108,5 +126,13 @@ public final class VisibleTarget {
 
   private boolean worksOn(int shard) {
     return applied[shard] >= 0 && fleet.now() - appliedAt[shard] <= CATCH_UP_PATIENCE_MILLIS;
+  }
+
+  /** A backlog leaves a shard behind only for the sake of one that has moved on. */
+  private boolean setsThePace(int shard) {
+    boolean isPatient =
+        planner.isCatchingUp() && fleet.now() - anyAppliedAt <= STANDSTILL_PATIENCE_MILLIS;
+    long stillMillis = (isPatient ? anyAppliedAt : fleet.now()) - appliedAt[shard];
+    return applied[shard] >= 0 && stillMillis <= CATCH_UP_PATIENCE_MILLIS;
   }
 }

@@ -4,17 +4,13 @@ import java.util.ArrayDeque;
 
 /**
  * How many of a backlog's cuts may be unapplied. A weight is only a guess, and a few posts can take
- * seconds. But the other side's stores have applied each of its cuts in good time. So a backlog
- * starts with one of them, and earns more as the stores here apply it.
+ * seconds. But each of the other side's cuts is small, or its stores have applied it in good time. So a backlog starts with one of them, and earns more as the stores here apply it.
  *
  * <p>A starved node takes long over any step, however small. So only the time beyond that of the
  * smallest step counts. Times are in milliseconds. See journal/backlogs.md.
  */
 final class SlowStart {
   private static final double MOST_GROWTH = 4;
-
-  /** A store that stands still tells nothing, and must not keep the backlog from the others. */
-  private static final long STILL_MILLIS = 4000;
 
   /** When each unapplied cut was admitted. */
   private final ArrayDeque<Long> unapplied = new ArrayDeque<>();
@@ -56,9 +52,6 @@ final class SlowStart {
       double growth = Math.min(MOST_GROWTH, (double) limit / Math.max(1, took - baseMillis));
       most = Math.max((int) Math.ceil(growth * timedCuts), growth < 1 ? 1 : most);
       timedCuts = 0;
-    } else if (timedCuts > 0 && took > STILL_MILLIS) {
-      most = Integer.MAX_VALUE;
-      unapplied.clear();
     }
   }
 }

@@ -4,7 +4,8 @@ import java.util.ArrayDeque;
 
 /**
  * How many of a backlog's cuts may be unapplied. A weight is only a guess, and a few posts can take
- * seconds. But each of the other side's cuts is small, or its stores have applied it in good time. So a backlog starts with one of them, and earns more as the stores here apply it.
+ * seconds. But each of the other side's cuts is small, or its stores have applied it in good time.
+ * So a backlog starts with one of them, and earns more as the stores here apply it.
  *
  * <p>A starved node takes long over any step, however small. So only the time beyond that of the
  * smallest step counts. Times are in milliseconds. See journal/backlogs.md.

@@ -38,9 +38,9 @@ class Disks:
         self.env = cluster.env = {"LD_PRELOAD": shim, "DISKFAULT_RULES": self.file}
         self.set()
 
-    def set(self, ops="", path="", errno=EIO, delay_ms=0, start=0, end=0):
+    def set(self, ops="", path="", errno=EIO, delay_ms=0, start=0, end=0, per_mille=1000):
         with open(self.file + ".new", "w") as f:
-            f.write("%s %s %d %d 1000 %d %d\n" % (ops, path, errno, delay_ms, start, end) if ops else "")
+            f.write("%s %s %d %d %d %d %d\n" % (ops, path, errno, delay_ms, per_mille, start, end) if ops else "")
         os.rename(self.file + ".new", self.file)
         time.sleep(0.1)
 

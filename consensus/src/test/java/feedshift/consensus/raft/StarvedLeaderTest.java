@@ -3,10 +3,7 @@ package feedshift.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.consensus.TestGroup;
-import feedshift.runtime.CpuTimes;
-import feedshift.runtime.Host;
 import feedshift.simhost.SimWorld;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -14,11 +11,10 @@ import org.junit.jupiter.api.Test;
 class StarvedLeaderTest {
   private final TestGroup group = new TestGroup(1);
   private final SimWorld world = group.world;
-  private final long[] stolen = new long[3];
-  private long total;
+  private final StolenCores stolen = new StolenCores();
 
   StarvedLeaderTest() {
-    group.adapter = this::withStolenTime;
+    group.adapter = stolen::on;
     group.form();
   }
 
@@ -89,22 +85,11 @@ class StarvedLeaderTest {
   }
 
   private void run(int seconds, int... percents) {
+    stolen.setPercents(percents);
     for (int tenth = 0; tenth < 10 * seconds; tenth++) {
-      total += 100;
-      Arrays.setAll(stolen, node -> stolen[node] + percents[node]);
+      stolen.tick();
       group.awaitLeader().offer(100);
       world.runFor(Duration.ofMillis(100));
     }
-  }
-
-  private Host withStolenTime(Host host) {
-    return (Host)
-        Proxy.newProxyInstance(
-            Host.class.getClassLoader(),
-            new Class<?>[] {Host.class},
-            (_, method, arguments) ->
-                method.getName().equals("cpuTimes")
-                    ? new CpuTimes(total, 0, 0, stolen[host.node()])
-                    : method.invoke(host, arguments));
   }
 }

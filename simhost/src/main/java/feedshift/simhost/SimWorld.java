@@ -96,6 +96,7 @@ public final class SimWorld {
   private long heapBytes = 256L << 20;
   private long workerDelayNanos = 200_000;
   private long backgroundDelayNanos = 2_000_000;
+  private final Map<Integer, Long> backgroundDelays = new HashMap<>();
   private long trace;
   private long syncerDelayNanos = 200_000;
 
@@ -280,6 +281,15 @@ public final class SimWorld {
   /** Makes each sync of a node's disk take so long. All that its thread does next is that late. */
   public void setSyncTime(int node, Duration time) {
     disk(node).volume().slowSyncs(() -> stallNanos += isInNode ? time.toNanos() : 0);
+  }
+
+  /** Makes each background task of a node so much later, as if it had read from a slow disk. */
+  public void setBackgroundDelay(int node, Duration delay) {
+    backgroundDelays.put(node, delay.toNanos());
+  }
+
+  long addedBackgroundNanos(int node) {
+    return backgroundDelays.getOrDefault(node, 0L);
   }
 
   /** Sets the longest that a sync beside a loop waits to take effect. The default is 0.2 ms. */

@@ -19,6 +19,7 @@ public final class LogMetrics {
   public final Counter twins;
   public final Counter crossConflicts;
   public final Counter derivedEvents;
+  public final Counter declinedChunks;
   public final Counter failedPulls;
   public final Counter handOvers;
   public final Counter indexRebuilds;
@@ -39,6 +40,10 @@ public final class LogMetrics {
     derivedEvents =
         counter(
             "derived_events", "Events that were turned into changes; shared answers count once");
+    declinedChunks =
+        counter(
+            "declined_chunks",
+            "Chunks of a move that this node left to other replicas, since it read slowly");
     failedPulls = counter("mirror_failures", "Pulls from the other data center that got no answer");
     handOvers =
         counter("hand_overs", "Times that a leader gave way because it could not do its job");

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ class RelaysTest {
   private @Nullable PaceBounds pace;
   private long askedForEvents;
   private int slowFollower = -1;
+  private IntPredicate declines = _ -> false;
   private int deriving;
   private int mostAtOnce;
 
@@ -99,6 +101,7 @@ class RelaysTest {
 
   @Test
   void inAShortReplayTheSecondTeamReadsAnotherReplicaThanTheRest() {
+    declines = _ -> true;
     all().forEach(replay -> replay.relays.prepareFor(CHUNKS));
     startAll();
     await(all());
@@ -125,6 +128,47 @@ class RelaysTest {
     world.pause(follower);
     startAll();
     assertThat(await(all())).isLessThan(Duration.ofSeconds(45));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void chunksThatAFollowerDeclinesComeFromTheOtherUntilItTakesThemAgain(int follower) {
+    declines = replica -> replica == follower;
+    startAll();
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(sentBy[follower]).isZero();
+    declines = _ -> false;
+    assertThat(await(all())).isLessThan(Duration.ofSeconds(7));
+    assertEachChunkWasDerivedOnce();
+    assertThat(sentBy[follower]).isGreaterThan(ONE_COPY / 5);
+    assertThat(sentBy[0]).as("by the leader").isZero();
+  }
+
+  @Test
+  void theLeaderSendsWhatBothFollowersDecline() {
+    declines = replica -> replica != 0;
+    startAll();
+    await(all());
+    assertEachChunkWasDerivedOnce();
+    assertThat(sentBy[1] + sentBy[2]).isZero();
+  }
+
+  @Test
+  void theFollowersMustSendWhatAllReplicasDecline() {
+    declines = _ -> true;
+    startAll();
+    assertThat(await(all())).isLessThan(Duration.ofSeconds(12));
+    assertEachChunkWasDerivedOnce();
+    assertThat(sentBy[0]).as("by the leader").isZero();
+  }
+
+  @Test
+  void theOnlyReplicaThatIsUpMustSendWhatItDeclines() {
+    declines = _ -> true;
+    world.kill(0);
+    world.kill(2);
+    startAll();
+    await(all());
   }
 
   @Test
@@ -360,6 +404,9 @@ class RelaysTest {
     if (query.pace() != null && deriving > 0) {
       // A paced log node takes one chunk at a time here, and has the other callers ask again.
       return CompletableFuture.failedFuture(new Refused(Refused.Reason.OVERLOADED, "paced"));
+    }
+    if (query.mayBeDeclined() && declines.test(replica)) {
+      return CompletableFuture.failedFuture(new Refused(Refused.Reason.NOT_READY, "slow"));
     }
     long from = query.from().east();
     derived.add(from);

@@ -41,6 +41,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [archive](archive.md) | each replica archives its own segments, and only its own threads wait |
 | [acks](acks.md) | appends are pipelined, and a leader on a starved machine hands over |
 | [hand-overs](hand-overs.md) | leaving starved hosts helps, but leaders must not gather, and a slow successor is not awaited |
+| [a-stalling-log-disk](a-stalling-log-disk.md) | leaders leave a disk that stalls, and its node declines a move's chunks |
 | [repeated-appends](repeated-appends.md) | a key in the entry lets a new leader count what a lost answer had saved |
 | [syncs-beside-the-leader](syncs-beside-the-leader.md) | a leader syncs on another thread, and a commit still waits for its disk |
 | [transfers](transfers.md) | large answers are judged by their progress, and the mirror sizes its window |

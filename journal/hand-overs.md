@@ -1,6 +1,6 @@
 # Hand-overs of a log's leader
 
-Current. [Acks](acks.md#starved-leaders) says why a starved leader hands over at all.
+Current. [Acks](acks.md#starved-leaders) says why a starved leader hands over at all, and [a-stalling-log-disk](a-stalling-log-disk.md) how a slow disk counts.
 
 ## Do they help?
 

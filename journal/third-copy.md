@@ -45,6 +45,22 @@ These rest on arithmetic, and were not built.
 | When two copies of a shard are slow, ship the quick one's files | A node's share took about 48 s at the copying rate in 0.11.0, and the slow nodes were 25 s late. Their hosts would starve the copying too |
 | Or cut over on one row copy and the list copy | The list copy is not durable, and one row node cannot carry its team's reads |
 
+### Two starved copies of a shard
+
+This is open. In [the second full run of 0.12.0](runs/where-the-time-goes-in-0.12.0.md), two of the three machines that held the same nine shards lost about 40% of their cores. Their copies were live 13 and 25 s after the sound machine's.
+The quicker one then took 23 s for its digests, and the sound one 10. The other shards had been ready for 22 to 31 s by then.
+A side's 24 machines form eight such threes. So two starved machines meet in 9% of moves, two of three in 25%, and two of four in 47%.
+
+None of these was built. The gains are arithmetic from that run's logs.
+
+| idea | what it would have gained | why not |
+| --- | --- | --- |
+| The other shards cut over first | nothing, since the move ends with its last shard | Pages would need both stores meanwhile |
+| Spread each machine's shards over all machines of the other teams | nothing by itself | Any two starved machines of different teams would then share a shard |
+| The two starved machines each digest half of the shards first | about nothing | The slower one was live only 12 s before the quicker one had ended |
+| **They each build, catch up and digest half of the shards first** | most of the 25 s | It is the one real cure. But control must know who is starved when the builds begin, and must then verify a shard on whichever two copies have it, while the rest of both nodes' work stays paused. A host that calms down or gets busier spoils the split, and one machine cannot measure that |
+| Keep a place among the first digests for the content shard | 3 to 4 s | That shard takes the longest, and is meant to go first. But on the deciding machine it began in the second wave, probably since it reached the cut a moment after the others, and ran alone for its last 3.6 s. It is the next thing to try |
+
 ### How the late copy is verified
 
 Until now, a late copy stopped at the cut that had passed, digested it, and was compared with that digest. The rest of its catch-up was never compared.

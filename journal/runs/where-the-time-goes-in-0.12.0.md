@@ -48,7 +48,7 @@ The limit is about 35 s. Times are from the command on, for half of the machines
 | build | 100, 118, 148 | 78% | 3% | 4% | 5% | 10% | nothing | four eastern machines lost 24 to 46% of their cores |
 | catch-up | 105, 121, 159 | 62% | 3% | 1% | 4% | 30% | | the same |
 | row digests | 125, 143, **195** | 64% | 6% | 7% | 9% | 14% | | three of those lost 39 to 54% |
-| cutover | 110 in the west, **157** in the east | | | | | | the last nine shards, for 25 s, probably since two of their copies were on those machines | |
+| cutover | 110 in the west, **157** in the east | | | | | | the last nine shards, for 25 s, since [two of their copies](../third-copy.md#two-starved-copies-of-a-shard) were on those machines | |
 
 | one row machine | 0.11.0, one of 15 | first run, one of 24 |
 | --- | --- | --- |
@@ -69,7 +69,7 @@ The limit is about 35 s. Times are from the command on, for half of the machines
 Neither run refused a write or failed a read before the faults, and neither gave a wrong answer. In both, pages beat bare messages in the worst 10 s.
 
 - **In the first run, writes felt only the fetch.** The usual second's ack p99 was about 50 ms before it, 100 during it and 47 afterwards, and the ratio was 1.93. The log machines were nearly full, so the rate was taken back.
-- **The second run's ratio of 1.06 means nothing.** From 8 s before the move, one eastern log machine's disk stalled: two of its cores waited for it, where the others' waited 0.1 to 0.3. The east's ack p99 then swung up to a second, in the baseline too. I infer the link from the timing alone.
+- **The second run's ratio of 1.06 means nothing.** From 8 s before the move, one eastern log machine's disk stalled: two of its cores waited for it, where the others' waited 0.1 to 0.3. The east's ack p99 then swung up to a second, in the baseline too. The nodes' logs [later confirmed the link](../a-stalling-log-disk.md).
   That machine lost almost no cores, so [leaders that flee starved hosts](../starved-machines.md) may prefer it. The west, with no such disk, went from 60 ms to 103. So four cores did not meet the ratio either.
 - Loading the history took 585 and 558 s, where 0.11.0 took 730. No machine was full.
 
@@ -89,7 +89,7 @@ Bench counted 725 probes as wrong for being late. Each of those answers had `Fee
 ## What stands in the way
 
 1. **The fetch costs writes whatever its rate,** since a log machine spends 38% of its cores on sending. Only fewer bytes from the log, or a source that takes no writes, can remove that.
-2. **One slow log disk holds a side's fetch and its writes.** Neither the relays' choice of followers nor the hand-overs avoided it.
+2. **One slow log disk holds a side's fetch and its writes.** Neither the relays' choice of followers nor the hand-overs avoided it. [Both now do](../a-stalling-log-disk.md).
 3. **Two starved copies of a shard hold every shard,** and one starved machine holds `whole_s` by 38 s. Nothing builds a further copy on the machines that have finished.
 4. **A row machine needs about 55 s of its four cores,** with the sending. So 60 s takes less work for each entry, and 256 cores are out of reach by a factor of two.
 5. **After a power cut the log derives each node's catch-up by itself,** and the hot sets start empty.

@@ -84,7 +84,8 @@ public final class RaftApi {
    * {@code fitMillis} is how long the follower has been fit to lead. For {@code isCutOff}, see
    * {@link RouteWatch}, and for the two on starving, {@code StolenTime}. {@code takesCalls} is
    * always true, for release 0.9.3. {@code crowdingPercent} is its node's if it were to lead.
-   * {@code syncDelayMillis} is the peak of its {@code SyncDelay}, or 0 from a release before 0.12.0.
+   * {@code syncDelayMillis} is the peak of its {@code SyncDelay}, or 0 from a release before
+   * 0.12.0.
    */
   public record Accepted(
       int term,

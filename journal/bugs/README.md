@@ -143,6 +143,7 @@ Scripts: `faults/links`.
 - [One machine with a wrong MTU stopped its data center](one-small-mtu-stops-a-data-center.md)
 - [One node without a route parted the data centers](one-node-without-a-route-parts-the-data-centers.md)
 - [The end of one side's control outage stalls the other side](end-of-a-control-outage-stalls-the-other-side.md)
+- [Starved stores were buried by a backlog](starved-stores-are-buried-by-a-backlog.md)
 - [The mirror took one sync for each pull](mirror-takes-one-sync-for-each-pull.md)
 
 ## The move
@@ -369,6 +370,7 @@ Scripts: `faults/refill`.
 
 Scripts: `faults/replicas`.
 
+- [A stall that all nodes shared set off hand-overs](a-shared-stall-sets-off-hand-overs.md)
 - [A bad sector across the commit point was never mended](bad-sector-across-the-commit-point-is-never-mended.md)
 - [A bad sector in a Raft log's newest file ended the node](bad-sector-in-the-newest-log-file.md)
 - [A brief read error at a start kept a side down](brief-read-error-at-a-start-keeps-a-side-down.md)

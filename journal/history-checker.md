@@ -66,7 +66,7 @@ on, each kind of fault takes every role before it repeats one.
 
 ## By hand
 
-Ten of the simulation's [scenarios](../docs/testing.md#scenarios), all but the last two, also ran on real
+Ten of the simulation's [scenarios](../docs/internals/simulation.md#scenarios), all but the last two, also ran on real
 processes, from a throwaway script with a model of its own. All gave the right answers. With the row
 nodes frozen and 200,000 events behind, the slowest read took 61 ms.
 

@@ -82,5 +82,5 @@ of 10,000 feeds. None had a wrong answer, a refused write or a failed read. All 
 | 15,000 and 250 | `--unbatched` | 137M | 30.1 s | 305 | 1.05 |
 
 The highest rate that held the floors was 60,000 events with 4,000 pages a second. Without the throttle the move is quicker, and acks miss their floor.
-Gathered key by key, the row store's median page takes 289 ms, against 5.7. [A test](../../docs/testing.md#proof-that-the-checks-can-fail) plants the third hazard, a backfill that overwrites.
+Gathered key by key, the row store's median page takes 289 ms, against 5.7. [A test](../../docs/internals/simulation.md#proof-that-the-checks-can-fail) plants the third hazard, a backfill that overwrites.
 A disk that stalls holds up acks, and can hold up pages too. [The journal](box-runs.md) has every run.

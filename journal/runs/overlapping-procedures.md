@@ -1,6 +1,6 @@
 # Random runs of overlapping procedures
 
-Seeds of thirteen digits draw [procedures that overlap](../../docs/testing.md#overlapping-procedures). Below, a seed is given by what it adds to 1000000000000.
+Seeds of thirteen digits draw [procedures that overlap](../../docs/internals/simulation.md#overlapping-procedures). Below, a seed is given by what it adds to 1000000000000.
 A seed repeats its run only on the same commit. Four older seeds had the same traces with the first version of the new harness as without it.
 
 ## Bugs of 0.9.0 with their fixes undone

@@ -359,6 +359,7 @@ Scripts: `faults/refill`.
 - [`refill --alone` served an empty side](resumed-lone-refill-serves-an-empty-side.md)
 - [`refill --from-stopped` never ended](refill-from-stopped-never-ends.md)
 - [`refill --from-stopped` waited for late restarts, and ended too soon](refill-from-stopped-waits-for-late-restarts.md)
+- [`refill` started a local cluster's gateways and stores twice](refill-starts-gateways-and-stores-twice.md)
 - [`refill` claimed old logs that older nodes never read](refill-claims-old-logs-that-older-nodes-never-read.md)
 - [`refill` in a copied folder acted on the original](refill-of-a-copied-folder-acts-on-the-original.md)
 - [`refill` refused a disk that turned up later](refill-refuses-a-disk-that-turns-up-later.md)

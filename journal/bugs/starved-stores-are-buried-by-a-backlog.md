@@ -38,8 +38,10 @@ Each line is one run with half of the cores taken, on a machine that was otherwi
 | 0.12.0 before | restarted control | 74,700 | 0 | 0.1 |
 | a first form of the fix | paused control | 165,000 | 0 | 0.5 |
 | a first form of the fix | restarted control | 142,425 | 0 | 0.1 |
+| **the fix** | paused control | 92,550 | 0 | 0.3 |
+| **the fix** | restarted control | 92,475 | 0 | 0.1 |
 
-The changes were not run one by one on real processes.
+The changes were not run one by one on real processes. In `StarvedBacklogTest`, with all but the wait for a standstill, 124,500 events enter in a stall of 10 s. With it, 2,000 at most do.
 
 ## Wrong guesses
 

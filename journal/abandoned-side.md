@@ -20,7 +20,7 @@ A session then needs no list of what was lost. Once a cut holds all of this side
 **A survivor that restarts as a whole still needs `vouch`.** A lone data center does not. But this one's disks could be a copy from before the other side was refilled, and it would then serve old data with no warning.
 
 If each side abandons the other in a partition, the one with the lower lineage stops at the heal, and its refill keeps the events of both.
-I first let both go on. An independent tester showed that they then give stale answers with no warning.
+I first let both go on. An independent test by a model showed that they then give stale answers with no warning.
 
 With an archive, the log still keeps on its own disks what the other side has not mirrored, until they are short of room.
 

@@ -1,5 +1,5 @@
 """Restaurant 7 has had many posts deleted, and restaurant 8 a few thousand. One client reads 7's feed on 40 connections.
-Contract 7: the heavy reader is slowed or refused, and "other users' calls still succeed". They share one queue of 16 long reads."""
+Right: the heavy reader is slowed or refused, and "other users' calls still succeed". They share one queue of 16 long reads."""
 
 import http.client
 import threading

@@ -35,3 +35,17 @@ The cluster got 60,000 random events of five types. After each step, both data c
 | a replacement | The steps hid in a comment, and the link to the installation led to `--new-cluster`. They left out the gateway's new URL | They are numbered, and name the lines to leave out |
 | a first start, also of `dev` | Sound nodes warned `stays out of Raft`, which the runbook traced to two lost disks. On this host they took 76 s, where the page promised seconds | The manual says that the warning is normal then. It is still logged |
 | `purge --wait` | It printed "1 logs and stores are left" | Reworded |
+
+## The mended procedures
+
+The same model then ran some of the rewritten steps on the same eight nodes, with 8,000 events and four cores. It had read some of the code by then.
+
+| procedure | result |
+| --- | --- |
+| more memory for a list node | It was back after 9 s. Without `--with-list` the command skips it, and says so |
+| renewing the certificates | All nodes stayed ready |
+| two of three log and control nodes die | `/readyz` and `nodes list` named the cause, and starting the two ended it |
+| the west loses all disks, is abandoned and refilled | The first `refill` came before one node had started, and was refused with that node's name. The steps now wait for the nodes. Followed so on a new cluster, they gave the same answers as before |
+| a restore into a cluster with archives in folders | The same answers. The cluster claimed its archives by itself, and a purge ended |
+
+The runbook's other procedures were not run by hand.

@@ -8,6 +8,7 @@ kill of all log nodes. It needs a C compiler for diskfault.c.
 import itertools
 import threading
 import time
+from datetime import datetime
 
 from fs import Cluster, checkin, launcher, until
 from log_lib import Disks
@@ -31,6 +32,11 @@ def main():
         def leads(node):
             return shows(node, 'feedshift_log_leading{partition="0"} 1')
 
+        def hand_overs(node):
+            """When the node has begun to hand the partition over, by its log."""
+            lines = (line for line in c.log(node).splitlines() if "Raft group 0 " in line and "hands over" in line)
+            return [datetime.fromisoformat(line.split()[0]).timestamp() for line in lines]
+
         def write():
             """Sends each event until it is acknowledged, and notes when that began and ended."""
             while not stop.is_set():
@@ -49,6 +55,8 @@ def main():
                 led_until = now
                 time.sleep(0.1)
             time.sleep(max(0, start + 5 - time.time()))
+            # Its metric may still say that it leads when its successor has already saved a write.
+            led_until = next((at for at in hand_overs(node) if at > start), led_until)
             writes = [(end - began, end) for began, end in list(saved) if began > start]
             disks.set()
             need(until(lambda: all(shows(each, 'feedshift_raft_current{group="0"} 1') for each in nodes), 30), "a replica stays out")

@@ -30,12 +30,12 @@ Syncs of 60 ms give 60, syncs of 1 ms under 1, and a stall of 250 ms gives 12.5,
 - The figure is kept for each replica, and not for each node. The three replicas of a group sync the same entries, so they can be compared.
 - The rule of five slow syncs stays. It also serves control, and groups with too few writes for this figure.
 
-`one_stalling_log_disk_slows_all_writes` delays one in fifty of a log node's syncs by 300 ms, under 50 writes a second. It ran on four cores of a busy machine, with the builds in turn. The figures are for 30 s, from 10 s after the first stall.
+`one_stalling_log_disk_slows_all_writes` delays one in fifty of a log node's syncs by 300 ms, under 50 writes a second. It ran on four cores of a busy machine, with the builds in turn, but for the last run, which came later. The figures are for 30 s, from 10 s after the first stall.
 
 | | seconds in which that node led | ack p99, ms |
 | --- | --- | --- |
 | before | 6, 19, 5 | 283, 300, 385 |
-| now | 0, 0 | 35, 33 |
+| now | 0, 0, 0 | 35, 33, 26 |
 | now, with a sound disk | 30 | 37 |
 
 **A worse disk did less harm.** With a fifth of its syncs, reads and writes delayed, the node led nothing in either build, and the p99 was 30 and 32 ms. So a stalling follower does not slow the writes, and the harm came from a disk that looked sound between its stalls.
@@ -67,4 +67,5 @@ The slow node declined 37 and 41 chunks. In the run on cold nodes, all three dec
 - Writes wait out the first two stalls of each spell that meets a leader.
 - A disk that is slow only in its reads keeps its leaders. A leader's loop reads the identity index, but followers make no such reads, so there is nothing to compare them with.
 - A replay's lookups of earlier posts and of sums cannot be declined. They leave a slow node only after 5 s.
-- The simulation's slow disks now delay a log node's background reads too, but its logs are too short for circles of both sides.
+- The simulation's slow disks now delay a log node's background reads too, but its logs are too short for circles of both sides. So no ordinary seed declines a chunk. In a build with such circles at any length, and with limits of 0.3 and 1 ms, 60 seeds passed with 17,250 declined chunks and five hand-overs for a disk.
+- At `box`, the cost of declines on sound disks has not been timed by itself.

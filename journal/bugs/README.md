@@ -143,6 +143,7 @@ Scripts: `faults/links`.
 - [One machine with a wrong MTU stopped its data center](one-small-mtu-stops-a-data-center.md)
 - [One node without a route parted the data centers](one-node-without-a-route-parts-the-data-centers.md)
 - [The end of one side's control outage stalls the other side](end-of-a-control-outage-stalls-the-other-side.md)
+- [Starved stores were buried by a backlog](starved-stores-are-buried-by-a-backlog.md)
 - [The mirror took one sync for each pull](mirror-takes-one-sync-for-each-pull.md)
 
 ## The move
@@ -490,6 +491,7 @@ Scripts: `faults/stores`.
 - [A saved fetch kept a shard's changes under a later range](saved-fetch-keeps-a-shard-past-its-range.md)
 - [A store that stands still gets all writes refused](store-that-stands-still-refuses-all-writes.md)
 - [A survey for garbage erased sound row copies](survey-erases-sound-row-copies.md)
+- [A cursor made a sound copy look damaged](a-cursor-makes-a-sound-copy-look-damaged.md)
 - [An import of popular authors' posts filled a list node that had held it](weighted-import-fills-a-list-node.md)
 - [An unfollow frees nothing in a full list store](unfollow-frees-nothing-in-a-full-list-store.md)
 - [Deletes stall a full list store](deletes-stall-a-full-list-store.md)

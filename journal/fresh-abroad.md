@@ -50,7 +50,7 @@ guess. With hung or full log disks, starved log nodes or an absent archive, a si
 The pullers tell the gateways directly, and only while they fail. Through control's status, the news would have needed a working control leader, and two more fields in every report.
 
 A starved node's calls time out too. So silence counts only the time that the node was awake, and starts again after a break of 500 ms, which is shorter than any timeout
-across the link. The catch-up is a deadline that each mirrored event extends, and no flag, so it runs out when anything stalls.
+across the link. A gateway [keeps a silence that was long already](bugs/all-gateways-are-unready-for-a-moment.md#a-second-way-while-the-other-side-is-away) through a break of under 3 s. The catch-up is a deadline that each mirrored event extends, and no flag, so it runs out when anything stalls.
 
 ## How far behind
 

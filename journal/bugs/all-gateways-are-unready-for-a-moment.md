@@ -21,6 +21,14 @@ So `/readyz` tells of a lost shard up to 3 s later. A balancer loses nothing by 
 
 Control could instead hold its status back until it has heard from the stores. That would leave the second cause, and delay the status for seconds whenever a store is dead.
 
+## A second way, while the other side is away
+
+We found this one by reading the other conditions of readiness. A gateway does not wait for the other side's events while that side is silent, and after a stall of its own it [counts the silence anew](../fresh-abroad.md).
+So after a stall of 1.5 s or more, the gateways of a side that had long been cut off failed reads and `/readyz` until they had counted another 1.5 s. A joining data center is silent in the same way until its refill.
+
+A silence that was long already now lasts until a sample is answered, or the gateway has stood still for 3 s. Answers carry `Feedshift-Behind` meanwhile, as before the stall. A stall still cannot begin a partition.
+Where samples pass and only the pulls fail, the pullers still count anew after their own stalls.
+
 ## Test
 
-`SteadyReadinessTest` restarts control's nodes in turn, and pauses the stores for a second. Both cases fail without the fix. A third shows that a lasting loss still ends readiness.
+`SteadyReadinessTest` restarts control's nodes in turn, pauses the stores for a second, and pauses a whole side in a partition. Each case fails without its fix. A fourth shows that a lasting loss still ends readiness.

@@ -38,6 +38,21 @@ class SteadyReadinessTest {
   }
 
   @Test
+  void gatewaysStayReadyIfTheirWholeSideStallsInAPartition() {
+    assertReadyThrough(s -> {
+      s.cluster.cutLink();
+      s.runMillis(5000);
+      for (int millis : new int[] {2000, 700, 700, 700, 700}) {
+        Arrays.stream(s.cluster.nodes(EAST)).forEach(s.world::pause);
+        s.runMillis(millis);
+        Arrays.stream(s.cluster.nodes(EAST)).forEach(s.world::resume);
+        s.runMillis(1000);
+      }
+      s.world.heal();
+    });
+  }
+
+  @Test
   void aLastingLossOfAShardEndsTheirReadiness() {
     Scenario.play(
         1,

@@ -43,6 +43,20 @@ Each line is one run with half of the cores taken, on a machine that was otherwi
 
 The changes were not run one by one on real processes. In `StarvedBacklogTest`, with all but the wait for a standstill, 124,500 events enter in a stall of 10 s. With it, 2,000 at most do.
 
+### A backlog of long posts
+
+`FullListStoreIT` then failed once, while four clusters shared twelve cores of a full machine. In its catch-up, the west showed nothing new for about 10 s, and then 2,424 more posts of 30 KB. Its one list node had either stalled or been given one large step. The nodes' logs were not kept, so **that is not explained.**
+To see whether the fix was to blame, I ran a backlog of that shape on both builds, once each.
+
+| cores taken, and the fault | build | the backlog | the catch-up, s | the largest step | failed reads |
+| --- | --- | --- | --- | --- | --- |
+| 30%, none | before | 8,000 | 14 | 759 | 0 |
+| | the fix | 9,100 | 16 | 835 | 0 |
+| 40%, and the east's list node and the west's leader of control are paused for 5 s | before | 1,900 | 14 | 864 | 9 |
+| | the fix | 2,000 | 15 | 654 | 1 |
+
+All of those failed reads were in the east, whose paused list node had the only copy.
+
 ## Wrong guesses
 
 I suspected full collections of the row nodes' heaps, but the longest pause in a logged run was 0.3 s, at a start.

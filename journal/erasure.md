@@ -94,4 +94,4 @@ Both were judged from the code, and not tried.
 
 ## Not built
 
-The event `close`, erasure of the texts that edits replace in living posts, and a way to declare the other data center gone.
+The event `close`, which [came later](closing-accounts.md), erasure of the texts that edits replace in living posts, and a way to declare the other data center gone.

@@ -15,6 +15,7 @@ export type Event = { id: Id; actor: Id; time: Date | number | string } & (
   | { type: "edit" | "comment"; post: PostId; text: string }
   | { type: "hide" | "unhide"; post: PostId; by?: Id }
   | { type: "follow" | "unfollow" | "mute" | "unmute" | "block" | "unblock"; user: Id }
+  | { type: "close" }
 );
 
 export interface Receipt {

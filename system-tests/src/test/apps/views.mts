@@ -51,3 +51,5 @@ for await (const comment of talker.comments(post)) {
 }
 const reply = await talker.comment({ author: 5, id: 2 });
 console.log(`${reply?.post?.author} ${await talker.comment({ author: 5, id: 3 })}`);
+await talker.saveAll([{ actor: 5, id: 5, time, type: "close" }]);
+console.log(`closed ${await talker.comment({ author: 5, id: 1 })}`);

@@ -95,6 +95,11 @@ public final class Event {
       return new Event(about("unhide", new PostId(actor, postId)).put("by", by));
     }
 
+    /** Ends the actor's account, for good, with all of its posts, comments and follows. */
+    public Event close() {
+      return new Event(fields("close"));
+    }
+
     public Event follow(long user) {
       return new Event(fields("follow").put("user", user));
     }

@@ -139,7 +139,7 @@ record Extremes(int posts, int factor) {
         + time
         + ",\"type\":\""
         + type
-        + "\","
+        + (fields.isEmpty() ? "\"" : "\",")
         + fields
         + "}\n";
   }

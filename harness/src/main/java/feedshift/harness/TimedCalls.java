@@ -402,7 +402,7 @@ final class TimedCalls {
     timeGet(name, path + "&limit=" + limit, page -> data.checkPage(page, author, firstId, limit));
   }
 
-  private void timeGet(String name, String path, Consumer<JsonNode> check) {
+  void timeGet(String name, String path, Consumer<JsonNode> check) {
     timings.median(name, () -> get(path), answer -> check.accept(answer.json()));
   }
 
@@ -418,7 +418,7 @@ final class TimedCalls {
     save(Extremes.event(READER, followEvents, EPOCH + followEvents, type, "\"user\":" + author));
   }
 
-  private Answer save(String lines) {
+  Answer save(String lines) {
     Answer answer =
         client.insist(Request.events(lines.getBytes(StandardCharsets.UTF_8), token, TIMEOUT));
     int events = (int) lines.lines().count();
@@ -427,7 +427,7 @@ final class TimedCalls {
     return answer;
   }
 
-  private Answer get(String path) {
+  Answer get(String path) {
     return client.insist(Request.get(path, token, TIMEOUT)).ok();
   }
 }

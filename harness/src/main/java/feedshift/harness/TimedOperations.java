@@ -69,17 +69,24 @@ final class TimedOperations {
     local.run("down", List.of());
     timings.once("restart the cluster", () -> local.up(List.of()));
     try (Rig restarted = new Rig(ClusterFile.read(local.clusterFile()), rig.progress())) {
-      new TimedOperations(local, restarted, data, timings).runWithViews();
+      new TimedOperations(local, restarted, data, timings).runWithViews(calls.savedEvents());
     }
   }
 
   /** The views come last, so that all other times are those of a cluster without them. */
-  private void runWithViews() {
+  private void runWithViews(long earlierEvents) {
     calls.checkPages();
     time("build both optional views", admin::enableViews);
     calls.timeViews("row store: ");
     mover.rollBack();
     calls.timeViews("list store: ");
+    // Totals cost more once any account is closed, so the closes come after all else.
+    TimedCloses closes =
+        new TimedCloses(
+            calls, data, timings, () -> admin.awaitVisible(earlierEvents + calls.savedEvents()));
+    closes.time("list store: ");
+    mover.move(true);
+    closes.time("row store: ");
   }
 
   private void time(String name, Runnable operation) {

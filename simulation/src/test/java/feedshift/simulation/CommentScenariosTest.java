@@ -127,7 +127,7 @@ class CommentScenariosTest {
   }
 
   @Test
-  void untilTheUpgradeEndsCommentsAndTakedownsAreRefusedAndNothingIsSaved() {
+  void untilTheUpgradeEndsCommentsTakedownsAndClosesAreRefusedAndNothingIsSaved() {
     app.save(EAST, app.review(AUTHOR, 1, "a"));
     int old = cluster.nodes(WEST, Role.ROW)[0];
     UpgradeChore.forgetTheVersion(cluster);
@@ -138,7 +138,8 @@ class CommentScenariosTest {
         List.of(
             app.comment(READER, 2, AUTHOR, 1, "b"),
             app.hide(AUTHOR, 2, 1),
-            app.unhide(AUTHOR, 3, 1));
+            app.unhide(AUTHOR, 3, 1),
+            app.close(CROWD, 1));
 
     for (String event : events) {
       Http.Reply refusal = app.answer(EAST, App.write(List.of(app.review(READER, 1, "c"), event)));

@@ -158,7 +158,9 @@ final class Purges {
     }
   }
 
-  /** The delete follows a little later, so that the texts reach files that it is not in. */
+  /**
+   * The delete or close follows a little later, so that the texts reach files that it is not in.
+   */
   private void write(Dc dc) {
     int mark = writes.size();
     long author = AUTHORS + mark;
@@ -168,7 +170,7 @@ final class Purges {
                 ? app.comment(author, 1, AUTHORS, 1, text(mark))
                 : app.review(author, 1, text(mark)),
             app.edit(author, 2, 1, text(mark).repeat(3)),
-            app.delete(author, 3, 1));
+            mark % 4 == 3 ? app.close(author, 3) : app.delete(author, 3, 1));
     writes.add(events);
     save(
         dc,

@@ -29,6 +29,7 @@ import feedshift.views.digest.Digest;
 import feedshift.views.digest.ScanMeter;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
+import feedshift.views.optional.CellKey;
 import feedshift.views.optional.Derivation;
 import feedshift.views.optional.Graph;
 import feedshift.views.optional.Likes;
@@ -67,7 +68,7 @@ class OptionalViewsTest {
   void orderRepeatsAndStepsMakeNoDifference(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Event> events =
-        Stream.generate(() -> random.nextInt(15) == 0 ? takedown(random) : event(random))
+        Stream.generate(() -> random.nextInt(15) == 0 ? takedownOrClose(random) : event(random))
             .limit(random.nextInt(1, 900))
             .toList();
     SimWorld world = new SimWorld(seed);
@@ -150,7 +151,10 @@ class OptionalViewsTest {
     return (number - OWNERS.rowOf(author, 0)) & Long.MAX_VALUE;
   }
 
-  private static Event takedown(SplittableRandom random) {
+  private static Event takedownOrClose(SplittableRandom random) {
+    if (random.nextInt(8) == 0) {
+      return new Event(random.nextInt(USERS), 0, EPOCH, EventType.CLOSE, 0, 0, 0, null, null);
+    }
     long author = random.nextInt(AUTHORS);
     EventType type = random.nextBoolean() ? EventType.HIDE : EventType.UNHIDE;
     long post = postId(author, random.nextInt(POSTS));
@@ -238,8 +242,30 @@ class OptionalViewsTest {
   }
 
   private static void checkGraph(Snapshot snapshot, List<Event> events, int limit) {
-    List<Event> shown = shownPosts(events);
+    NaiveViews model = new NaiveViews(events);
+    List<Event> shown =
+        shownPosts(events).stream().filter(post -> !model.isClosed(post.actor())).toList();
     for (long id : LongStream.range(0, USERS).toArray()) {
+      checkEnded(
+          snapshot,
+          Graph.FOLLOWING,
+          id,
+          on(
+              events.stream().filter(it -> it.subject() == id),
+              EventType.FOLLOW,
+              EventType.UNFOLLOW,
+              Event::actor),
+          model);
+      checkEnded(
+          snapshot,
+          Graph.FOLLOWERS,
+          id,
+          on(
+              events.stream().filter(it -> it.actor() == id),
+              EventType.FOLLOW,
+              EventType.UNFOLLOW,
+              Event::subject),
+          model);
       Stream<Event> to = events.stream().filter(it -> it.subject() == id);
       check(
           snapshot,
@@ -268,6 +294,14 @@ class OptionalViewsTest {
             .isEqualTo(totals);
       }
     }
+  }
+
+  /** Takes the subjects in whose lists the user is. */
+  private static void checkEnded(
+      Snapshot snapshot, Switches switches, long user, List<Item> subjects, NaiveViews model) {
+    CellKey key = switches.endedOf(user);
+    assertThat(sums(snapshot.get(switches.ended(), key.row(), key.column()), 1)[0])
+        .isEqualTo(subjects.stream().filter(it -> model.isClosed(it.user())).count());
   }
 
   /** The posts as the main tables show them. */

@@ -73,7 +73,8 @@ class TypeScriptClientIT {
               "restricted 3",
               "restricted 1",
               "Agreed: 1 reply",
-              "5 null");
+              "5 null",
+              "closed null");
     }
   }
 

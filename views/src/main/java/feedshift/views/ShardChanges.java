@@ -1,6 +1,7 @@
 package feedshift.views;
 
 import feedshift.core.config.Sharding;
+import feedshift.views.accounts.CloseAdvance;
 import feedshift.views.changes.Slice;
 import feedshift.views.comments.CommentAdvance;
 import feedshift.views.counters.CounterAdvance;
@@ -23,6 +24,7 @@ public final class ShardChanges implements AutoCloseable {
   final CounterAdvance counters;
   final RestrictionAdvance restrictions;
   final CommentAdvance comments;
+  final CloseAdvance closes;
   final TakedownCount takedowns = new TakedownCount();
   private final boolean hasFeeds;
 
@@ -38,6 +40,7 @@ public final class ShardChanges implements AutoCloseable {
     restrictions = new RestrictionAdvance(space.part(8));
     bodies = new PostBodies(space.part(4));
     comments = new CommentAdvance(space.part(8));
+    closes = new CloseAdvance(space.part(16));
     counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1), second);
   }
 
@@ -50,6 +53,7 @@ public final class ShardChanges implements AutoCloseable {
     }
     bodies.add(slice);
     comments.add(slice);
+    closes.add(slice);
     counters.add(slice);
   }
 
@@ -59,6 +63,7 @@ public final class ShardChanges implements AutoCloseable {
     restrictions.close();
     bodies.close();
     comments.close();
+    closes.close();
     counters.close();
   }
 }

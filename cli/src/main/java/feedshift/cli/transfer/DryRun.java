@@ -81,6 +81,8 @@ final class DryRun implements Closeable {
     public void add(Event event) {
       if (event.type() == EventType.DELETE) {
         identities.noteDelete(event.actor(), event.post(), line);
+      } else if (event.type() == EventType.CLOSE) {
+        identities.noteClose(event.actor());
       }
       if (event.type() != EventType.DELETE
           || !ImpliedDelete.is(event.time(), event.id(), event.post())) {

@@ -3,6 +3,8 @@ package feedshift.cli.transfer;
 import feedshift.core.event.Event;
 import feedshift.gateway.parse.ErasedEvents;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.SecretHash;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -65,6 +67,9 @@ final class InputIdentities implements Closeable {
   private final int[] counts = new int[FILES];
   private final List<String> fileNames = new ArrayList<>();
 
+  /** Few accounts are closed, so these stay in memory. */
+  private final LongSet closed = SecretHash.newSet();
+
   /** If the input {@code goesOn} from earlier exports, deletes and rivals may be in those. */
   InputIdentities(boolean goesOn) {
     this.goesOn = goesOn;
@@ -81,6 +86,10 @@ final class InputIdentities implements Closeable {
 
   void noteDelete(long author, long post, InputEvent at) {
     add(author, post, Kind.DELETE_OF, 0, at);
+  }
+
+  void noteClose(long actor) {
+    closed.add(actor);
   }
 
   void noteErased(long author, long post, InputEvent at) {
@@ -135,7 +144,9 @@ final class InputIdentities implements Closeable {
   }
 
   private void findLackingDeletes(List<Use> uses, BiConsumer<InputEvent, String> onRefused) {
-    if (!goesOn && uses.stream().noneMatch(use -> use.kind == Kind.DELETE_OF)) {
+    if (!goesOn
+        && !closed.contains(uses.getFirst().actor)
+        && uses.stream().noneMatch(use -> use.kind == Kind.DELETE_OF)) {
       uses.stream()
           .filter(use -> use.kind == Kind.ERASED_TEXT_OF)
           .forEach(use -> onRefused.accept(placeOf(use), ErasedEvents.LACKS_DELETE));

@@ -76,6 +76,7 @@ class DryRunTest {
     assertThat(refusals(false, erased)).first().asString().contains("needs its post's delete");
     assertThat(refusals(true, erased)).isEmpty();
     assertThat(refusals(false, erased, exported(2, NOW, DELETE))).isEmpty();
+    assertThat(refusals(false, erased, exported(2, NOW, "'type':'close'"))).isEmpty();
     assertThat(refusals(false, erased, exported(1, IMPLIED_TIME, DELETE))).isEmpty();
     assertThat(refusals(false, exported(1, NOW, ERASED + ",'delete_lost':true"))).isEmpty();
   }

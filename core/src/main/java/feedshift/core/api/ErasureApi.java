@@ -116,5 +116,14 @@ public final class ErasureApi {
 
   public record WaitingQuery(int partition, long author, Place clean) {}
 
-  public record Waiting(long posts) {}
+  public record Waiting(long posts, boolean isClosed) {}
+
+  /** For each of some users, how many posts and comments a close would have to delete. */
+  public static final Method<CloseSizesQuery, CloseSizes> CLOSE_SIZES =
+      Method.of(935, "close_sizes", CloseSizesQuery.class, CloseSizes.class);
+
+  /** A count stops soon after it has passed {@code most}. */
+  public record CloseSizesQuery(int partition, long[] users, int most) {}
+
+  public record CloseSizes(int[] sizes) {}
 }

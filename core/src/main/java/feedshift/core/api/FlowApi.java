@@ -17,7 +17,7 @@ public final class FlowApi {
     LIGHT(4_000),
     /** Follows and unfollows, which change a feed by all of an author's posts. */
     FOLLOW(40_000),
-    /** Posts, deletes and takedowns, which change the feed of every follower. */
+    /** Posts, deletes, takedowns and closes, which change the feed of every follower. */
     POST(100_000),
     /** Mirrored events that arrived before this leader of control was listening. */
     UNKNOWN(20_000);
@@ -45,7 +45,7 @@ public final class FlowApi {
       return switch (type) {
         case LIKE, UNLIKE, EDIT, COMMENT -> LIGHT;
         case FOLLOW, UNFOLLOW, MUTE, UNMUTE, BLOCK, UNBLOCK -> FOLLOW;
-        case REVIEW, PHOTO, CHECKIN, DELETE, HIDE, UNHIDE -> POST;
+        case REVIEW, PHOTO, CHECKIN, DELETE, HIDE, UNHIDE, CLOSE -> POST;
       };
     }
 
@@ -140,7 +140,7 @@ public final class FlowApi {
    * Which writes gateways may take.
    *
    * @param largestLiveNanos gateways only look for {@link #LAG_IS_EXCUSED}
-   * @param noRoom why all events but deletes, hides and unfollows must be refused, or empty
+   * @param noRoom why all events but deletes, hides, closes and unfollows must be refused, or empty
    * @param refusesDeletes whether those must be refused too
    * @param isRoomUnknown a new leader has yet to hear the list nodes, so the last word on room
    *     stands
@@ -162,6 +162,7 @@ public final class FlowApi {
           || (!refusesDeletes
               && (type == EventType.DELETE
                   || type == EventType.HIDE
+                  || type == EventType.CLOSE
                   || type == EventType.UNFOLLOW));
     }
   }

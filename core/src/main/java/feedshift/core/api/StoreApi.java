@@ -95,6 +95,8 @@ public final class StoreApi {
    * @param mayBeRestricted false if the query's viewer has never been on either side of a block,
    *     nor for a home feed has muted anyone
    * @param takedowns how many hides the cut holds, of any post, if the query has asked for that
+   * @param isViewerClosed whether the query's viewer has closed their account. If the query names
+   *     none, this speaks of the user whose feed it is
    */
   public record FeedRow(
       long validThrough,
@@ -102,9 +104,10 @@ public final class StoreApi {
       long[] references,
       long[] laterCuts,
       boolean mayBeRestricted,
-      long takedowns) {
+      long takedowns,
+      boolean isViewerClosed) {
     public FeedRow(long validThrough, long[] entries, long[] references) {
-      this(validThrough, entries, references, new long[0], false, 0);
+      this(validThrough, entries, references, new long[0], false, 0, false);
     }
 
     /** Whether it is also the answer at a cut after the query's. */

@@ -173,6 +173,9 @@ public final class ViewApi {
    * @param epochs the epoch of every shard, as the caller knows it for this cut
    * @param cells the shard, table, row and column of each. Rows are named as they are with no key
    * @param owners for each cell, the id whose keyed hash moves its row, or -1 if none does
+   * @param users those of whom the answer is to say whether their accounts are closed
+   * @param summedShards if there are any, each cell is a number that is added up over these shards,
+   *     and its own shard is ignored
    */
   public record ReadQuery(
       long cut,
@@ -181,13 +184,20 @@ public final class ViewApi {
       long[] cells,
       @Nullable ListStretch list,
       @Nullable CutIdentity identity,
-      long[] owners) {
+      long[] owners,
+      long[] users,
+      int[] summedShards) {
     public static final int CELL_WIDTH = 4;
   }
 
   /** Up to {@code limit} of one owner's items in a row, from its start or after a place. */
   public record ListStretch(
-      int shard, int table, long row, long owner, @Nullable Item after, int limit) {}
+      int shard, int table, long row, long owner, @Nullable Item after, int limit) {
+    /** Another stretch of the same list. */
+    public ListStretch from(@Nullable Item start, int length) {
+      return new ListStretch(shard, table, row, owner, start, length);
+    }
+  }
 
   /** An item of a list. The natural order is the list's: newest first, and then by falling id. */
   public record Item(long time, long user) implements Comparable<Item> {
@@ -197,6 +207,11 @@ public final class ViewApi {
     }
   }
 
-  /** Each cell's value, which is empty if there is none, and the list's items. */
-  public record Found(List<byte[]> cells, List<Item> items) {}
+  /**
+   * Each cell's value, which is empty if there is none, and the list's items.
+   *
+   * @param closed those of the query's users whose accounts are closed
+   * @param hasCloses whether any account is, if the query has users
+   */
+  public record Found(List<byte[]> cells, List<Item> items, long[] closed, boolean hasCloses) {}
 }

@@ -61,7 +61,7 @@ public final class Counters {
       case FOLLOW, UNFOLLOW ->
           sink.raise(
               Subject.USER, event.subject(), 0, FOLLOWED + type - EventType.FOLLOW.ordinal());
-      case EDIT, DELETE, MUTE, UNMUTE, BLOCK, UNBLOCK, COMMENT, HIDE, UNHIDE -> {}
+      case EDIT, DELETE, MUTE, UNMUTE, BLOCK, UNBLOCK, COMMENT, HIDE, UNHIDE, CLOSE -> {}
     }
   }
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event as parsed. Equal content has equal bytes, so the bytes' hash compares content.
  *
- * @param subject the restaurant of a post, the author of a named post, or the followed user
+ * @param subject the restaurant of a post, the author of a named post, the followed user, or 0 for
+ *     a close
  * @param post the id of the named post, or 0
  * @param rating 1 to 5 for a review, or 0
  * @param text UTF-8

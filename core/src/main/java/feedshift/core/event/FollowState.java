@@ -1,5 +1,6 @@
 package feedshift.core.event;
 
+import feedshift.core.feed.FeedKey;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 
@@ -10,6 +11,9 @@ import feedshift.runtime.ByteWriter;
 public final class FollowState {
   /** The stamp of a pair that has no events: an unfollow before all time. */
   public static final long NEVER = 1;
+
+  /** The stamp of a pair with a closed account: an unfollow after all time. */
+  public static final long CLOSED = stamp(FeedKey.END_OF_TIME, false);
 
   private FollowState() {}
 

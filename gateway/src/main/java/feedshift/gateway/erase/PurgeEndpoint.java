@@ -92,15 +92,18 @@ public final class PurgeEndpoint {
     int partition = layout.partitionOf(user);
     purger.survey(survey -> {
       long[] waiting = {0};
+      boolean[] isClosed = {false};
       LogPoll poll = new LogPoll(layout, loop);
       poll.add(
           node.dc(),
           partition,
           ErasureApi.WAITING,
           new ErasureApi.WaitingQuery(partition, user, survey.cleanThrough(partition)),
-          answer -> waiting[0] = Math.max(waiting[0], answer.posts()));
+          answer -> {
+            waiting[0] = Math.max(waiting[0], answer.posts());
+            isClosed[0] |= answer.isClosed();
+          });
       poll.run(
-          // No event closes an account in this release.
           () ->
               exchange.send(
                   Response.json(
@@ -108,7 +111,7 @@ public final class PurgeEndpoint {
                       new JsonOut()
                           .beginObject()
                           .name("closed")
-                          .bool(false)
+                          .bool(isClosed[0])
                           .name("waiting")
                           .number(waiting[0])
                           .endObject())),

@@ -103,7 +103,7 @@ public final class EventJson {
           .name(ID)
           .id(event.post())
           .endObject();
-    } else {
+    } else if (event.type() != EventType.CLOSE) {
       json.name(event.type().isPost() ? RESTAURANT : USER).id(event.subject());
     }
     if (event.type() == EventType.REVIEW) {

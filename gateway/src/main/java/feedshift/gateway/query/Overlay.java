@@ -57,9 +57,10 @@ public final class Overlay {
         }
       }
     }
-    // A takedown does not say where its post stands, so its author's reads wait for its cut.
+    // A takedown or a close does not say where its posts stand, so its actor's reads wait for its
+    // cut.
     for (EventView event : byOffset.values()) {
-      incomplete |= event.type().isTakedown();
+      incomplete |= event.type().isTakedown() || event.type() == EventType.CLOSE;
     }
     return new Overlay(
         List.copyOf(byOffset.values()),
@@ -246,7 +247,7 @@ public final class Overlay {
   boolean layOverPosts(Values values) {
     for (EventView event : events) {
       EventType type = event.type();
-      boolean changesState = values.withStates && (type.isPostOrComment() || type.changesPost());
+      boolean changesState = values.withStates && type.isAboutOwnPost();
       int index = changesState ? values.indexOfPost(event.actor(), PostState.postId(event)) : -1;
       if (index < 0) {
         continue;
@@ -278,6 +279,16 @@ public final class Overlay {
     if (likes != null) {
       likes.take(this);
     }
+  }
+
+  /** Whether the writes make a post or a comment, which a closed account must not see. */
+  public boolean hasNewPosts() {
+    for (EventView event : events) {
+      if (event.type().isPostOrComment()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean isEmpty() {

@@ -47,6 +47,10 @@ public final class TotalsAnswer implements Answer {
       read.add(user, Graph.TOTALS.sumsOf(Subject.USER, user));
       read.add(user, Graph.FOLLOWERS.countOf(Graph.NO_OWNER, user));
       read.add(user, Graph.FOLLOWING.countOf(Graph.NO_OWNER, user));
+      read.users.add(user);
+      // A closed follower has the user among those whom it follows, and the other way round.
+      read.addSpread(Graph.FOLLOWING.endedOf(user));
+      read.addSpread(Graph.FOLLOWERS.endedOf(user));
     }
     for (long restaurant : subjects.restaurants()) {
       read.add(restaurant, Graph.TOTALS.sumsOf(Subject.RESTAURANT, restaurant));
@@ -56,6 +60,10 @@ public final class TotalsAnswer implements Answer {
         .forEach((followee, own) ->
             ownFollows.put(
                 read.add(viewer, Graph.FOLLOWING.stateOf(Graph.NO_OWNER, viewer, followee)), own));
+    if (!ownFollows.isEmpty()) {
+      read.users.add(viewer);
+      ownFollows.values().forEach(own -> read.users.add(own.followee()));
+    }
     overlay.addPostedAndDeletedTo(values);
     values.include(read);
   }
@@ -88,15 +96,21 @@ public final class TotalsAnswer implements Answer {
   @Override
   public Response toResponse(JsonOut json) {
     Long2LongMap newFollowers = new Long2LongOpenCustomHashMap(SecretHash.IDS);
-    ownFollows.forEach((cell, own) ->
-        newFollowers.put(own.followee(), read.switchAt(cell, Graph.NO_OWNER, own).change()));
+    ownFollows.forEach((cell, own) -> {
+      if (!read.isClosed(viewer) && !read.isClosed(own.followee())) {
+        newFollowers.put(own.followee(), read.switchAt(cell, Graph.NO_OWNER, own).change());
+      }
+    });
+    int ended = 0;
     int cell = 0;
     json.beginObject().name("users").beginObject();
     for (long user : subjects.users()) {
       beginSubject(json, user, posts(cell, post -> post.actor() == user));
       long newlyFollowed = user == viewer ? newFollowers.values().longStream().sum() : 0;
-      json.name("followers").number(read.count(cell + 1) + newFollowers.get(user));
-      json.name("following").number(read.count(cell + 2) + newlyFollowed).endObject();
+      long followers = read.count(cell + 1) - read.spreadSum(ended++) + newFollowers.get(user);
+      long following = read.count(cell + 2) - read.spreadSum(ended++) + newlyFollowed;
+      json.name("followers").number(read.isClosed(user) ? 0 : followers);
+      json.name("following").number(read.isClosed(user) ? 0 : following).endObject();
       cell += CELLS_PER_USER;
     }
     json.endObject().name("restaurants").beginObject();

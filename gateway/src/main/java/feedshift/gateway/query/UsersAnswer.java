@@ -48,6 +48,8 @@ public final class UsersAnswer implements Screened {
     ownWrites
         .keySet()
         .forEach(user -> read.add(page.user(), switches.stateOf(owner, subject, user)));
+    read.users.add(page.user());
+    read.users.addAll(ownWrites.keySet());
     values.include(read);
   }
 
@@ -86,6 +88,9 @@ public final class UsersAnswer implements Screened {
   }
 
   private List<Item> items() {
+    if (page.list() != UserList.LIKERS && read.isClosed(page.user())) {
+      return List.of();
+    }
     List<Item> items = new ArrayList<>(read.items());
     items.removeIf(item -> ownWrites.containsKey(item.user()));
     int cell = 0;
@@ -94,6 +99,7 @@ public final class UsersAnswer implements Screened {
       Item item = new Item(FollowState.time(state.shown()), own.getKey());
       if (state.isOn()
           && !blocked.contains(item.user())
+          && !read.isClosed(item.user())
           && (page.after() == null || item.compareTo(page.after()) > 0)) {
         items.add(item);
       }

@@ -5,9 +5,12 @@ import feedshift.core.api.ViewApi;
 import feedshift.core.config.View;
 import feedshift.core.event.FollowState;
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.SecretHash;
 import feedshift.views.optional.CellKey;
 import feedshift.views.optional.SumCell;
 import feedshift.views.optional.Switches;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -27,6 +30,14 @@ public final class ViewValues {
   public final @Nullable WantedList list;
   public final List<Wanted> wanted = new ArrayList<>();
 
+  /** The users of whom the read must know whether their accounts are closed. */
+  public final LongArrayList users = new LongArrayList(0);
+
+  /** Numbers that all shards add up to. They are 0 unless some account is closed. */
+  public final List<CellKey> spread = new ArrayList<>(0);
+
+  private final LongArrayList spreadSums = new LongArrayList(0);
+  private LongSet closed = LongSet.of();
   private final List<byte[]> cells = new ArrayList<>();
   private List<ViewApi.Item> items = List.of();
 
@@ -40,6 +51,33 @@ public final class ViewValues {
     wanted.add(new Wanted(subject, key));
     cells.add(NO_CELL);
     return cells.size() - 1;
+  }
+
+  /** Asks for one of the {@link #spread} numbers, which are numbered by themselves. */
+  void addSpread(CellKey key) {
+    spread.add(key);
+    spreadSums.add(0);
+  }
+
+  /** Takes some shards' parts of all those numbers. */
+  public void addToSpread(List<byte[]> parts) {
+    for (int i = 0; i < parts.size(); i++) {
+      spreadSums.elements()[i] += SumCell.read(parts.get(i), 1)[0];
+    }
+  }
+
+  long spreadSum(int number) {
+    return spreadSums.getLong(number);
+  }
+
+  public void setClosed(long[] found) {
+    closed = SecretHash.newSet();
+    closed.addAll(LongArrayList.wrap(found));
+  }
+
+  /** Takes one of the {@link #users}. */
+  boolean isClosed(long user) {
+    return closed.contains(user);
   }
 
   public void setCell(int number, byte[] value) {

@@ -1,14 +1,17 @@
 package feedshift.gateway.throttle;
 
 import feedshift.core.api.FlowApi.Load;
+import feedshift.core.event.EventType;
 import feedshift.core.event.EventView;
 import feedshift.core.flow.Window;
+import feedshift.gateway.parse.CloseEvents;
 import feedshift.gateway.parse.EventBatch;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Cuts a bulk write into slices that keep its order. */
 final class Slicer {
@@ -80,14 +83,19 @@ final class Slicer {
       parts[index].events().putSized(event.array(), event.offset(), event.length());
       parts[index].positions().add(next);
       Load load = Load.of(event.type());
-      weight +=
-          load.units(event.length())
-              * (long) (load.assumedNanos * weights.perLoad()[load.ordinal()]);
+      weight += weightOf(load, load.units(event.length()));
+      if (event.type() == EventType.CLOSE) {
+        weight += weightOf(CloseEvents.LOAD, Objects.requireNonNull(batch.closes()).unitsAt(next));
+      }
       run = event.actor() == author ? run + 1 : 1;
       author = event.actor();
       bytes += event.length();
     }
     return new Slice(used, next - first, bytes, weight);
+  }
+
+  private long weightOf(Load load, int units) {
+    return units * (long) (load.assumedNanos * weights.perLoad()[load.ordinal()]);
   }
 
   private boolean isPopularPostNext(long author) {

@@ -133,10 +133,11 @@ final class Claims {
   private void listed(Read.Listing list, Place top) {
     SwitchClaims users =
         switch (list.name()) {
-          case "likers" -> ledger.likers(new Identity(read.owner, list.post()));
+          case "likers" ->
+              ledger.likers(new Identity(read.owner, list.post())).ofOpenAccounts(ledger);
           case "followers" -> ledger.followers(read.owner);
-          case "mutes" -> ledger.mutes(read.owner);
-          case "blocks" -> ledger.blocks(read.owner);
+          case "mutes" -> ledger.mutes(read.owner).ofOpenAccounts(ledger);
+          case "blocks" -> ledger.blocks(read.owner).ofOpenAccounts(ledger);
           default -> ledger.following(read.owner);
         };
     LongFunction<Screen> screens =

@@ -43,7 +43,8 @@ record Event(
     UNBLOCK,
     COMMENT,
     HIDE,
-    UNHIDE;
+    UNHIDE,
+    CLOSE;
 
     private final String word = name().toLowerCase(Locale.ROOT);
 
@@ -114,7 +115,7 @@ record Event(
             ? time.longValue()
             : OffsetDateTime.parse(time.asString()).toInstant().toEpochMilli(),
         type,
-        target.asLong(),
+        type == Type.CLOSE ? 0 : target.asLong(),
         post.path("id").asLong(0),
         json.path("rating").asInt(0),
         json.path("text").asString(""),
@@ -136,7 +137,7 @@ record Event(
     }
     if (type.isPost() || type.namesUser()) {
       json.putPOJO(type.isPost() ? "restaurant" : "user", spell(target, asStrings));
-    } else {
+    } else if (type != Type.CLOSE) {
       json.putObject("post")
           .putPOJO("author", spell(target, asStrings))
           .putPOJO("id", spell(postId, asStrings));
@@ -192,7 +193,7 @@ record Event(
       case FOLLOW, UNFOLLOW ->
           List.of(own, new CounterKey("users", Long.toString(target), type.word() + "ed"));
       case EDIT, DELETE -> List.of(own);
-      case MUTE, UNMUTE, BLOCK, UNBLOCK, COMMENT, HIDE, UNHIDE -> List.of();
+      case MUTE, UNMUTE, BLOCK, UNBLOCK, COMMENT, HIDE, UNHIDE, CLOSE -> List.of();
     };
   }
 

@@ -84,7 +84,10 @@ final class ExportCheck {
     }
   }
 
-  /** Each must come with its post's delete, and stand for an event that is not there otherwise. */
+  /**
+   * Each must come with its post's delete or its actor's close, and stand for an event that is not
+   * there otherwise.
+   */
   private void addErased(Exchange export, List<Event> erased, BitSet held) {
     if (erased.isEmpty()) {
       return;
@@ -95,8 +98,14 @@ final class ExportCheck {
             .filter(event -> event.type() == Event.Type.DELETE)
             .map(Event::post)
             .collect(Collectors.toSet());
+    var closed =
+        held.stream()
+            .mapToObj(number -> fates.get(number).event)
+            .filter(event -> event.type() == Event.Type.CLOSE)
+            .map(Event::actor)
+            .collect(Collectors.toSet());
     for (Event rest : erased) {
-      if (!deleted.contains(rest.owner())) {
+      if (!deleted.contains(rest.owner()) && !closed.contains(rest.actor())) {
         score.broken(
             Promise.WHOLE_EXPORTS, export, "has an erased event, but not its delete: " + rest);
       }

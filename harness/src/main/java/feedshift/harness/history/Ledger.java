@@ -24,6 +24,7 @@ final class Ledger {
   private final Map<Identity, List<Fate>> deletes = new HashMap<>();
   private final Map<Identity, List<Fate>> comments = new HashMap<>();
   private final Map<Identity, List<Fate>> takedowns = new HashMap<>();
+  private final Map<Long, List<Fate>> closes = new HashMap<>();
   private final Map<Pair, List<Fate>> follows = new HashMap<>();
   private final Map<Identity, Map<Long, List<Fate>>> likes = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> followers = new HashMap<>();
@@ -54,6 +55,7 @@ final class Ledger {
         case REVIEW, PHOTO, CHECKIN -> posts.add(fate);
         case COMMENT -> add(comments, event.post(), fate);
         case HIDE, UNHIDE -> add(takedowns, event.post(), fate);
+        case CLOSE -> add(closes, event.actor(), fate);
         case EDIT -> add(edits, event.post(), fate);
         case DELETE -> add(deletes, event.post(), fate);
         case FOLLOW, UNFOLLOW -> add(follows, new Pair(event.actor(), event.target()), fate);
@@ -81,6 +83,9 @@ final class Ledger {
     Stream.of(likes.values(), mutes.values(), blocks.values())
         .flatMap(Collection::stream)
         .forEach(byUser -> byUser.values().forEach(list -> list.sort(newestFirst)));
+    // A close of either user beats all of a pair's follows, and turns none on.
+    follows.replaceAll((pair, events) ->
+        Claims.join(Claims.join(closes(pair.follower), closes(pair.followed)), events));
     follows.forEach((pair, events) -> {
       followers.computeIfAbsent(pair.followed, _ -> new TreeMap<>()).put(pair.follower, events);
       following.computeIfAbsent(pair.follower, _ -> new TreeMap<>()).put(pair.followed, events);
@@ -109,8 +114,13 @@ final class Ledger {
     return edits.getOrDefault(post, List.of());
   }
 
+  /** A post's deletes, and the closes of its author's account. */
   List<Fate> deletes(Identity post) {
-    return deletes.getOrDefault(post, List.of());
+    return Claims.join(deletes.getOrDefault(post, List.of()), closes(post.actor()));
+  }
+
+  List<Fate> closes(long user) {
+    return closes.getOrDefault(user, List.of());
   }
 
   /** Every content that was sent as a comment on a post. */
@@ -130,7 +140,10 @@ final class Ledger {
         .filter(fate -> fate.event.type().isOn());
   }
 
-  /** A pair's follows and unfollows, highest first. */
+  /**
+   * A pair's follows and unfollows, highest first. If it has any, its users' closes come before
+   * them.
+   */
   List<Fate> follows(long follower, long followed) {
     return follows.getOrDefault(new Pair(follower, followed), List.of());
   }

@@ -94,10 +94,14 @@ final class RefreshCheck {
             .filter(post -> page.covers(post.event))
             .filter(post -> !needsFollow(page, post) || !follows(page, post).isEmpty())
             .flatMap(this::endsOf)
-            .anyMatch(mayBeBetween);
+            .anyMatch(mayBeBetween)
+        || (page.isHome && ledger.closes(page.owner).stream().anyMatch(mayBeBetween));
   }
 
-  /** The events that take a post out of every feed: its hides, deletes and rivals. */
+  /**
+   * The events that take a post out of every feed: its hides, deletes and rivals, and its author's
+   * closes.
+   */
   private Stream<Fate> endsOf(Fate post) {
     Identity identity = post.event.identity();
     return Stream.of(
@@ -110,7 +114,7 @@ final class RefreshCheck {
   private Stream<Fate> removals(Read page, long user) {
     return Stream.concat(
         ledger.follows(page.owner, user).stream()
-            .filter(fate -> page.isHome && !fate.event.type().isOn()),
+            .filter(fate -> page.isHome && fate.event.type() == Event.Type.UNFOLLOW),
         ledger.screen(page, user).events().stream().filter(fate -> fate.event.type().isOn()));
   }
 
@@ -231,7 +235,9 @@ final class RefreshCheck {
           || ledger.versions(post.event.identity()).stream()
               .allMatch(version -> version.firstOffered() > end)
           || (needsFollow(origin, post)
-              && follows(origin, post).stream().allMatch(follow -> follow.firstOffered() > end));
+              && follows(origin, post).stream()
+                  .filter(fate -> fate.event.type() != Event.Type.CLOSE)
+                  .allMatch(follow -> follow.firstOffered() > end));
     }
 
     private boolean mayHaveLeftInMidRefresh(Fate post) {

@@ -3,6 +3,7 @@ package feedshift.harness.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
@@ -14,6 +15,13 @@ import java.util.function.Predicate;
 record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
   private static boolean isOn(Event event) {
     return event.type().isOn();
+  }
+
+  /** The same switches, but each is off once its user has closed their account. */
+  SwitchClaims ofOpenAccounts(Ledger ledger) {
+    Map<Long, List<Fate>> open = new TreeMap<>(byUser);
+    open.replaceAll((user, events) -> Claims.join(ledger.closes(user), events));
+    return new SwitchClaims(subject, open);
   }
 
   Claim has(long user, boolean isOn) {

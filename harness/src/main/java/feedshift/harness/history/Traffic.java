@@ -224,6 +224,12 @@ public final class Traffic {
   }
 
   private String readShowing(Event event, long viewer) {
+    if (event.type() == Event.Type.CLOSE) {
+      Event ended = world.pastEventEndedBy(event.actor());
+      return ended == null
+          ? withViewer("/v1/users/" + event.actor() + "/posts", viewer)
+          : readShowing(ended, viewer);
+    }
     if (!world.hasLaterTypes()) {
       return readOfPosts(event, viewer);
     }

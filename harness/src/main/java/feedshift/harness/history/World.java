@@ -64,6 +64,13 @@ final class World {
           Event.Type.UNHIDE,
           Event.Type.UNHIDE);
 
+  /**
+   * A close is final, so only the last few users send one. For each of them, one event in so many
+   * is a close, so that short and long runs both have one in their middle.
+   */
+  private static final Map<Long, Integer> EVENTS_PER_CLOSE =
+      Map.of(id(23), 12, id(22), 50, id(21), 300);
+
   private final SplittableRandom random;
   private final LongSupplier unixMillis;
   private final Map<Long, Integer> eventCounts = new HashMap<>();
@@ -103,7 +110,7 @@ final class World {
     return IntStream.range(0, count).mapToObj(World::id).toList();
   }
 
-  /** From now on some events are mutes, blocks, comments and takedowns. */
+  /** From now on some events are mutes, blocks, comments, takedowns and closes. */
   void addLaterTypes() {
     hasLaterTypes = true;
   }
@@ -142,13 +149,14 @@ final class World {
   }
 
   Event newEvent(long actor) {
-    Event.Type type = hasLaterTypes && random.nextInt(3) == 0 ? any(LATER_MIX) : any(MIX);
+    Event.Type type = nextType(actor);
     Event event =
         switch (type) {
           case REVIEW, PHOTO, CHECKIN -> newPost(actor, type);
           case LIKE, UNLIKE -> about(actor, type, postOf(any(USERS)));
           case EDIT, DELETE -> about(actor, type, postOf(actor));
           case COMMENT -> newComment(actor);
+          case CLOSE -> new Event(actor, nextId(actor), time(), type, 0, 0, 0, "", "");
           case HIDE, UNHIDE -> newTakedown(actor, type);
           case FOLLOW, UNFOLLOW ->
               new Event(actor, nextId(actor), time(), type, otherThan(actor, USERS), 0, 0, "", "");
@@ -164,6 +172,26 @@ final class World {
       restaurants.put(event.identity(), event.target());
     }
     return event;
+  }
+
+  private Event.Type nextType(long actor) {
+    Integer perClose = hasLaterTypes ? EVENTS_PER_CLOSE.get(actor) : null;
+    if (perClose != null && random.nextInt(perClose) == 0) {
+      return Event.Type.CLOSE;
+    }
+    return hasLaterTypes && random.nextInt(3) == 0 ? any(LATER_MIX) : any(MIX);
+  }
+
+  /** A recent event that a close of the user's account bears on, or null if there is none. */
+  @Nullable Event pastEventEndedBy(long user) {
+    List<Event> ended =
+        events.reversed().stream()
+            .limit(10L * RECENT)
+            .filter(event -> event.type() != Event.Type.CLOSE)
+            .filter(event ->
+                event.actor() == user || (event.type().namesUser() && event.target() == user))
+            .toList();
+    return ended.isEmpty() ? null : any(ended);
   }
 
   /** A delete of another's post, which makes its whole request invalid. */

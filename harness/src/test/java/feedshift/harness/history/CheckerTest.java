@@ -228,6 +228,34 @@ class CheckerTest {
   }
 
   @Test
+  void aClosedAccountsPostOrFollowOrLikeShown() {
+    String likers = P.post().path() + "/likers?viewer=2";
+    String follows = "/v1/users/2/follows/1";
+    save(
+        EAST,
+        P,
+        new Event(2, 3, 500, Event.Type.FOLLOW, 1, 0, 0, "", ""),
+        new Event(2, 4, 500, Event.Type.LIKE, 1, 10, 0, "", ""),
+        new Event(2, 5, 400, Event.Type.CLOSE, 0, 0, 0, "", ""));
+    add(Call.get(EAST, likers), reply(200, "{\"items\":[],\"next\":null}"));
+    add(Call.get(EAST, follows), reply(200, "{\"follows\":false}"));
+    expect();
+    add(
+        Call.get(EAST, likers),
+        reply(200, "{\"items\":[{\"user\":\"2\",\"time\":500}],\"next\":null}"));
+    expect(OWN_WRITES);
+    exchanges.removeLast();
+    add(Call.get(EAST, follows), reply(200, "{\"follows\":true}"));
+    expect(OWN_WRITES);
+    exchanges.removeLast();
+    save(EAST, new Event(1, 5, 400, Event.Type.CLOSE, 0, 0, 0, "", ""));
+    read(EAST, POSTS + "?viewer=1");
+    expect();
+    read(EAST, POSTS + "?viewer=1", P);
+    expect(OWN_WRITES);
+  }
+
+  @Test
   void aCommentLeftOutOrMiscounted() {
     String list = P.post().path() + "/comments?include=comments&viewer=2";
     String page =

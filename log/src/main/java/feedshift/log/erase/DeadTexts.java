@@ -13,6 +13,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Refused;
 import feedshift.runtime.SecretHash;
 import feedshift.views.directory.PostRecord;
+import feedshift.views.directory.Remains;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
@@ -47,10 +48,17 @@ final class DeadTexts {
     return kept;
   }
 
-  /** Whether a place holds a delete of the post or comment whose text the event has. */
+  /**
+   * Whether a place holds a delete of the post or comment whose text the event has, or a close of
+   * its author.
+   */
   boolean isDead(EventView event, Place place) {
     return directory.read(
         place, posts -> posts.isDeleted(event.actor(), PostState.postId(event), place));
+  }
+
+  boolean isClosed(long author, Place place) {
+    return directory.read(place, posts -> posts.isClosed(author, place));
   }
 
   /** Erases the event in place if its post is deleted within the horizon, and says if it has. */
@@ -70,10 +78,14 @@ final class DeadTexts {
       return _ -> false;
     }
     LongSet deleted = deletedIds(from, to, horizon);
-    return event ->
-        event.hasText()
-            && (!event.type().isPostOrComment() || deleted.contains(event.id()))
-            && isDead(event, horizon);
+    return event -> event.hasText() && mayBeDead(event, deleted, horizon) && isDead(event, horizon);
+  }
+
+  /** Takes the {@link #deletedIds} of a range with the event. */
+  private boolean mayBeDead(EventView event, LongSet deleted, Place horizon) {
+    return !event.type().isPostOrComment()
+        || deleted.contains(event.id())
+        || directory.isClosed(event.actor(), horizon);
   }
 
   /**
@@ -99,6 +111,12 @@ final class DeadTexts {
   /** See {@link PostDirectory#deletedBeyond}. */
   long deletedBeyond(long author, Place place, Place end) {
     return directory.read(end, posts -> posts.deletedBeyond(author, place, end));
+  }
+
+  /** How many posts and comments a close right after a place would delete. */
+  int closeSize(long author, Place place, int most) {
+    Remains remains = directory.remains(author, place, most);
+    return remains == null ? 0 : remains.ids().size();
   }
 
   /** What its editors have read and written. */
@@ -144,7 +162,7 @@ final class DeadTexts {
       }
       hasErased = false;
       entry.forEach((event, _, _, _) -> {
-        if (!isOwnLog || !event.type().isPostOrComment() || deletedInWindow.contains(event.id())) {
+        if (!isOwnLog || mayBeDead(event, deletedInWindow, horizon)) {
           hasErased |= eraseIfDead(event, horizon);
         }
       });

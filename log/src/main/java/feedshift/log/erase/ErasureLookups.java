@@ -13,6 +13,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Refused;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -46,7 +47,17 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
   }
 
   CompletableFuture<ErasureApi.Waiting> waiting(long author, Place clean) {
-    return read(() -> new ErasureApi.Waiting(texts.deletedBeyond(author, clean, end)));
+    return read(() ->
+        new ErasureApi.Waiting(
+            texts.deletedBeyond(author, clean, end), texts.isClosed(author, end)));
+  }
+
+  CompletableFuture<ErasureApi.CloseSizes> closeSizes(ErasureApi.CloseSizesQuery query) {
+    return read(() ->
+        new ErasureApi.CloseSizes(
+            Arrays.stream(query.users())
+                .mapToInt(user -> texts.closeSize(user, end, query.most()))
+                .toArray()));
   }
 
   /** Takes the texts out of an export's range that its files may yet hold. */

@@ -58,6 +58,12 @@ public final class ErasureService {
     host.serve(
         ErasureApi.WAITING,
         (_, query) -> settled.apply(query.partition()).thenCompose(_ -> waiting(query)));
+    host.serve(
+        ErasureApi.CLOSE_SIZES,
+        (_, query) ->
+            settled
+                .apply(query.partition())
+                .thenCompose(_ -> lookups(query.partition()).closeSizes(query)));
   }
 
   /** A pass does not note which of an author's texts it has had to leave, so all of them count. */

@@ -17,6 +17,7 @@ import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
 import feedshift.views.changes.ChangeSet;
 import feedshift.views.changes.ChangeWriter;
+import feedshift.views.changes.DirectoryClosures;
 import feedshift.views.changes.RangeEvents;
 import feedshift.views.directory.PostDirectory;
 import java.time.Duration;
@@ -47,7 +48,8 @@ class LocalDerivationTest {
     derived =
         new Changes(TO, changes.headers(), List.of(changes.shards()), List.of(), 2).withChecksums();
 
-    RangeEvents events = new RangeEvents(directory, FROM, TO);
+    RangeEvents events =
+        new RangeEvents(directory, DirectoryClosures.unbounded(directory, FROM, TO), FROM, TO);
     events.add(event, Dc.WEST, 5, true);
     packed = Changes.underived(TO, events.finish(), List.of(), 2, null);
   }

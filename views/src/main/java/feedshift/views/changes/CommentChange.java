@@ -13,10 +13,7 @@ public record CommentChange(
     long postAuthor, long post, long author, long id, long time, boolean isRemoval) {
   /** Visits the changes to the lists of a slice's shard. */
   public static void forEach(Slice slice, Consumer<CommentChange> visitor) {
-    ByteReader in = slice.readPreface();
-    if (in.hasRemaining()) {
-      in.getVarLong(); // the number of hides
-    }
+    ByteReader in = slice.readComments();
     while (in.hasRemaining()) {
       visitor.accept(
           new CommentChange(

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * before. Safe on any thread. The figures are in journal/loading-history.md.
  *
  * <p>Posts that were read at one place in the log hold for every later place, until the author
- * posts, deletes, hides or unhides. So the cache must be told of each such event before it is asked
- * about a place that holds the event.
+ * posts, deletes, hides, unhides or closes. So the cache must be told of each such event before it
+ * is asked about a place that holds the event.
  */
 public final class NewestPostsCache {
   /** An author's place in the map, which may have just doubled, and two objects' headers. */

@@ -36,12 +36,15 @@ public final class RangeEvents {
 
   private final List<byte[]> pieces = new ArrayList<>();
   private final ByteWriter piece = new ByteWriter();
+  private final Closures closures;
+  private final PackedClosures found = new PackedClosures();
 
   /** The code of an event that needs no jump. */
   private long expected = -1;
 
   /** Takes a directory that covers the range's end. It is not used afterwards. */
-  public RangeEvents(PostDirectory directory, Place from, Place to) {
+  public RangeEvents(PostDirectory directory, Closures closures, Place from, Place to) {
+    this.closures = closures;
     for (Dc stream : STREAMS) {
       Long2ObjectMap<List<PostRecord>> siblings = directory.siblings(stream, from, to);
       piece.putVarLong(siblings.size());
@@ -56,6 +59,11 @@ public final class RangeEvents {
 
   /** Takes what {@link ChangeWriter#add} takes. */
   public void add(EventView event, Dc stream, long offset, boolean counts) {
+    if (event.type() == EventType.CLOSE) {
+      found.add(event.actor(), closures.take(event.actor(), stream, offset));
+    } else if (event.type().isAboutOwnPost() && closures.isClosed(event.actor())) {
+      found.add(event.actor(), null);
+    }
     long code = offset << 2 | stream.ordinal() << 1 | (counts ? 1 : 0);
     if (code != expected) {
       piece.putVarLong(JUMP).putVarLong(code);
@@ -86,12 +94,18 @@ public final class RangeEvents {
   /** There is always more than one piece. */
   public List<byte[]> finish() {
     endPiece();
+    if (!found.isEmpty()) {
+      found.write(piece.put(pieces.getFirst(), 0, pieces.getFirst().length));
+      pieces.set(0, piece.toArray());
+    }
     return pieces;
   }
 
   /** Gives a writer that has had all of the range's events. */
   public static ChangeWriter unpack(List<byte[]> pieces, Sharding sharding, Place from, Place to) {
-    ChangeWriter writer = new ChangeWriter(sharding, siblingsIn(pieces.getFirst()), from, to);
+    ByteReader first = new ByteReader(pieces.getFirst());
+    ChangeWriter writer =
+        new ChangeWriter(sharding, siblingsIn(first), PackedClosures.read(first), from, to);
     EventView event = new EventView();
     ByteWriter like = new ByteWriter();
     long code = 0;
@@ -121,8 +135,7 @@ public final class RangeEvents {
     new Event(actor, 0, 0, type, author, in.getLong(), 0, null, null).write(out);
   }
 
-  private static List<Long2ObjectMap<List<PostRecord>>> siblingsIn(byte[] piece) {
-    ByteReader in = new ByteReader(piece);
+  private static List<Long2ObjectMap<List<PostRecord>>> siblingsIn(ByteReader in) {
     List<Long2ObjectMap<List<PostRecord>>> byStream = new ArrayList<>();
     while (byStream.size() < STREAMS.length) {
       Long2ObjectMap<List<PostRecord>> siblings = new Long2ObjectOpenHashMap<>();

@@ -5,6 +5,7 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * One shard's part of a {@link ChangeSet}: its sections in order, each after its length. A preface
@@ -49,8 +50,29 @@ public record Slice(byte[] bytes, int offset, int length) {
     return in.hasRemaining() ? in.getVarLong() : 0;
   }
 
+  /** Visits the users whose accounts the range closes, in any shard. */
+  public void forEachClosed(LongConsumer visitor) {
+    passClosed(visitor);
+  }
+
+  /** The preface's {@link CommentChange}s. */
+  ByteReader readComments() {
+    return passClosed(_ -> {});
+  }
+
+  private ByteReader passClosed(LongConsumer visitor) {
+    ByteReader in = readPreface();
+    if (in.hasRemaining()) {
+      in.getVarLong(); // the number of hides
+      for (int left = in.getSize(); left > 0; left--) {
+        visitor.accept(in.getLong());
+      }
+    }
+    return in;
+  }
+
   /** What {@link PrefaceWriter} has written, which is usually nothing. */
-  ByteReader readPreface() {
+  private ByteReader readPreface() {
     int end = prefaceEnd();
     return end == 0
         ? new ByteReader()

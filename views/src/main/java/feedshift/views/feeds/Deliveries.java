@@ -34,6 +34,7 @@ final class Deliveries implements AutoCloseable {
 
   private final StepPosts posts;
   private final Workspace space;
+  private final long closedBoundary;
 
   /**
    * A row, and the slot of a head, over the number of its headers as far as that fits, over a 1 if
@@ -56,6 +57,12 @@ final class Deliveries implements AutoCloseable {
   private int batched;
 
   Deliveries(StepPosts posts, Workspace space) {
+    this(posts, space, 0);
+  }
+
+  /** Takes the boundary that a row is left with when a close resets an author. */
+  Deliveries(StepPosts posts, Workspace space, long closedBoundary) {
+    this.closedBoundary = closedBoundary;
     this.posts = posts;
     this.space = space;
     changes = posts.changes().new Reader(READ_SLOTS);
@@ -148,6 +155,8 @@ final class Deliveries implements AutoCloseable {
     boundary = table.deliver(head + 1, end, author, boundary, draft);
     if (boundary > 0) {
       draft.mark(author, boundary, false);
+    } else if (boundary == PostTable.CLOSED) {
+      draft.mark(author, closedBoundary, true);
     }
   }
 

@@ -88,6 +88,13 @@ public final class PostTableBuilder implements AutoCloseable {
   private void addAuthor(RecordCursor sorted, Pacer pacer) {
     long author = sorted.get(0);
     long first = slots();
+    if (sorted.get(KIND_AND_TAG) >>> RestaurantTag.BITS == Header.Kind.CLOSED.ordinal()) {
+      // A close sorts first, and overrides all that the step's earlier ranges say of the author.
+      addUpPost(sorted, first);
+      while (sorted.isAt(author)) {
+        sorted.advance();
+      }
+    }
     while (sorted.isAt(author)) {
       addUpPost(sorted, first);
       if (file != null && table.size() >= BLOCK_BYTES) {

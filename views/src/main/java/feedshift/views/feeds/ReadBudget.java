@@ -31,6 +31,9 @@ public final class ReadBudget {
 
   private static final int MOST_ROWS = 256;
 
+  /** So many cells cost about as much as one row of a feed. */
+  private static final int CELLS_PER_ROW = 8;
+
   /** Passing so many entries or markers takes about a quarter of a millisecond. */
   private static final int MOST_PASSED = 4096;
 
@@ -67,6 +70,11 @@ public final class ReadBudget {
     } else if (rows > MOST_QUICK_ROWS) {
       ColdRead.throwIfForbidden();
     }
+  }
+
+  /** Call it before so many single cells are read. */
+  public void spendOnCells(long count) {
+    spendOnRows(Math.clamp(count / CELLS_PER_ROW, 0, Integer.MAX_VALUE));
   }
 
   void spendOnPassing(int entriesOrMarkers) {

@@ -30,6 +30,9 @@ public interface Part {
     /** Writes what the changes add to a store that stands at {@code before}. */
     void write(Snapshot before, RunBuilder run);
 
+    /** Writes any tables whose ids follow those of all parts, once every part has been written. */
+    default void writeLast(RunBuilder run) {}
+
     @Override
     void close();
   }

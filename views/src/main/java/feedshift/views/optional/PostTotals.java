@@ -11,11 +11,13 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Pacer;
 import feedshift.views.directory.PostRecord;
+import feedshift.views.directory.Remains;
 import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.Records;
 import feedshift.views.sort.Workspace;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,9 +75,10 @@ public final class PostTotals implements Part {
   /** Takes an event that the post directory has a record of. */
   void derive(EventView event, ViewChanges out) {
     long author = event.actor();
-    long identity = Bytes.mix(out.owners().of(author) + PostState.postId(event));
+    long identity = identityOf(author, PostState.postId(event), out);
     if (event.type().isPost()) {
       int bits = event.rating() << RATING_SHIFT | (event.type().ordinal() + 1);
+      bits |= out.isClosed(author) ? ENDED : 0;
       writeBoth(author, event.subject(), identity, event.contentHash(), bits, out);
     }
     for (PostRecord post : out.endedPosts(event)) {
@@ -84,6 +87,23 @@ public final class PostTotals implements Part {
     for (PostRecord post : out.toggledPosts(event)) {
       writeBoth(author, post.subject(), identity, post.contentHash(), TAKEN_DOWN, out);
     }
+  }
+
+  void close(long author, Remains remains, ViewChanges out) {
+    Stream.concat(remains.shown().stream(), remains.hidden().stream())
+        .filter(PostRecord::isPost)
+        .forEach(post ->
+            writeBoth(
+                author,
+                post.subject(),
+                identityOf(author, post.id(), out),
+                post.contentHash(),
+                ENDED,
+                out));
+  }
+
+  private static long identityOf(long author, long id, ViewChanges out) {
+    return Bytes.mix(out.owners().of(author) + id);
   }
 
   private void writeBoth(

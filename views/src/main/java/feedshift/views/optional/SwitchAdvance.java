@@ -15,6 +15,7 @@ import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.Records;
 import feedshift.views.sort.Workspace;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a range's changes into one shard's part of the tables of some {@link Switches}. */
@@ -26,6 +27,7 @@ final class SwitchAdvance implements Part.Advance {
   private static final int IS_REMOVAL = 4;
 
   private final Switches switches;
+  private final @Nullable EndedSwitches ended;
   private final Pacer pacer;
 
   /** A row, a user, an owner, and an event's stamp and id. */
@@ -42,7 +44,8 @@ final class SwitchAdvance implements Part.Advance {
   private long countedOwner;
   private long counted;
 
-  SwitchAdvance(Switches switches, Workspace space) {
+  SwitchAdvance(Switches switches, @Nullable EndedSwitches ended, Workspace space) {
+    this.ended = ended;
     this.switches = switches;
     pacer = space.pacer();
     changes = new RecordSorter(WIDTH, OWNER + 1, space.part(2));
@@ -52,24 +55,45 @@ final class SwitchAdvance implements Part.Advance {
 
   @Override
   public void add(ByteReader in) {
-    changes.add(in.getLong(), in.getLong()).set(OWNER, in.getVarLong());
+    long row = in.getLong();
+    long user = in.getLong();
+    if (user == Switches.CLOSE) {
+      Objects.requireNonNull(ended).addClose(row);
+      return;
+    }
+    changes.add(row, user).set(OWNER, in.getVarLong());
     changes.set(STAMP, in.getVarLong()).set(ID, in.getLong());
   }
 
   @Override
   public void write(Snapshot before, RunBuilder run) {
+    EndedSwitches.Pass pass = ended == null ? null : ended.begin(before);
     RecordCursor sorted = changes.sorted();
-    if (!sorted.hasRecord()) {
-      return;
+    if (sorted.hasRecord()) {
+      write(sorted, before, run, pass);
     }
+    if (pass != null) {
+      pass.finish();
+    }
+    closeSorters();
+  }
+
+  @Override
+  public void writeLast(RunBuilder run) {
+    if (ended != null) {
+      ended.write(run);
+    }
+  }
+
+  private void write(
+      RecordCursor sorted, Snapshot before, RunBuilder run, EndedSwitches.@Nullable Pass pass) {
     CellSink states = run.table(switches.states());
     new StoredCells(before, switches.states(), WIDTH, SwitchAdvance::keepDeciding)
         .join(sorted, pacer, (batch, from, to, stored) -> apply(batch, from, to, stored, states));
     changes.close();
-    writeLists(run.table(switches.lists()));
+    writeLists(run.table(switches.lists()), pass);
     SumCell.writeAll(
         counts.sorted(), 1, (change, sum) -> sum[0] += change.get(2), run.table(switches.counts()));
-    close();
   }
 
   private static boolean keepDeciding(RecordCursor change, Records batch, int last) {
@@ -133,12 +157,18 @@ final class SwitchAdvance implements Part.Advance {
     counts.set(2, counted);
   }
 
-  private void writeLists(CellSink out) {
+  private void writeLists(CellSink out, EndedSwitches.@Nullable Pass pass) {
     RowWriter writer = new RowWriter();
     Markers none = new Markers();
     for (RecordCursor sorted = entries.sorted(); sorted.hasRecord(); writer.finish()) {
       long row = sorted.get(0);
+      if (pass != null) {
+        pass.enterRow(row);
+      }
       for (writer.start(row, none, out); sorted.isAt(row); sorted.advance()) {
+        if (pass != null) {
+          pass.addEntry(Long.MAX_VALUE - sorted.get(2), sorted.get(IS_REMOVAL) != 0);
+        }
         writer.add(
             FeedKey.END_OF_TIME - sorted.get(1),
             Long.MAX_VALUE - sorted.get(2),
@@ -149,10 +179,17 @@ final class SwitchAdvance implements Part.Advance {
     }
   }
 
-  @Override
-  public void close() {
+  private void closeSorters() {
     changes.close();
     entries.close();
     counts.close();
+  }
+
+  @Override
+  public void close() {
+    closeSorters();
+    if (ended != null) {
+      ended.close();
+    }
   }
 }

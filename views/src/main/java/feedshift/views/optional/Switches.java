@@ -11,12 +11,15 @@ import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.digest.SharedCells;
+import feedshift.views.digest.SpreadSums;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.FeedTables;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
 import feedshift.views.sort.Workspace;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +32,19 @@ import org.jspecify.annotations.Nullable;
  * subjects of different owners may share a row, and whatever is in a row names its owner.
  */
 public final class Switches implements Part {
+  /** In the place of a change's user, this says that the row's subject is closed. */
+  static final long CLOSE = -1;
+
   private final List<Table> tables;
 
+  private final @Nullable Table ended;
+
   Switches(int firstId, String name) {
+    this(firstId, name, OptionalInt.empty());
+  }
+
+  /** Takes the id of the table {@link #ended}, if subjects can be closed. */
+  Switches(int firstId, String name, OptionalInt endedId) {
     tables =
         List.of(
             new Table(
@@ -41,6 +54,10 @@ public final class Switches implements Part {
                 new SharedCells(Switches::mergeStates, Switches::skipState)),
             FeedTables.feeds(firstId + 1, name),
             new Table(firstId + 2, name + "_counts", false, (Table.CellMerger) SumCell::merge));
+    ended =
+        endedId.isEmpty()
+            ? null
+            : new Table(endedId.getAsInt(), name + "_ended", false, new SpreadSums(tables.get(2)));
   }
 
   /** At (row, user), each owner in rising order with the {@link FollowState} of its subject. */
@@ -58,6 +75,16 @@ public final class Switches implements Part {
   /** At (row, owner), a {@link SumCell} of how many switches are on. */
   public Table counts() {
     return tables.get(2);
+  }
+
+  /** What {@link EndedSwitches} keeps. It was added later, and is not among the {@link #tables}. */
+  public Table ended() {
+    return Objects.requireNonNull(ended);
+  }
+
+  /** The cell that counts a user's switches on closed subjects. Every shard has a part of it. */
+  public CellKey endedOf(long user) {
+    return new CellKey(ended().id(), user, EndedSwitches.COUNT, OwnerHash.NOBODY);
   }
 
   /** The cell with a user's switch, which {@link #stateIn} reads. */
@@ -82,7 +109,8 @@ public final class Switches implements Part {
 
   @Override
   public Advance newAdvance(Workspace space) {
-    return new SwitchAdvance(this, space);
+    return new SwitchAdvance(
+        this, ended == null ? null : new EndedSwitches(this, space.part(6)), space);
   }
 
   /** Writes the change by which an event sets a user's switch, to the shard of {@code placer}. */
@@ -97,6 +125,11 @@ public final class Switches implements Part {
     ByteWriter out = changes.to(this, placer);
     out.putLong(changes.owners().rowOf(owner, subject)).putLong(user).putVarLong(owner);
     FollowState.write(FollowState.stamp(event.time(), isOn), event.id(), out);
+  }
+
+  /** Writes the change that closes a subject, to that subject's shard. */
+  void close(long owner, long subject, ViewChanges changes) {
+    changes.to(this, subject).putLong(changes.owners().rowOf(owner, subject)).putLong(CLOSE);
   }
 
   /** One owner's deciding event in a cell of {@link #states}. The reader is not moved. */

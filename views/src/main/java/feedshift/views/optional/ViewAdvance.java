@@ -46,6 +46,7 @@ public final class ViewAdvance {
         }
         advances.values().forEach(advance -> advance.write(before, run));
       }
+      advances.values().forEach(advance -> advance.writeLast(run));
       return new ShardAdvance.Result(List.of(run.finish()), ChangedFeeds.NONE);
     } finally {
       advances.values().forEach(Part.Advance::close);

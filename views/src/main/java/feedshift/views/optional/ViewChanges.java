@@ -9,13 +9,17 @@ import feedshift.core.event.EventView;
 import feedshift.core.event.PostState;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.changes.ChangeSet;
+import feedshift.views.changes.Closures;
+import feedshift.views.changes.DirectoryClosures;
 import feedshift.views.directory.PostDirectory;
 import feedshift.views.directory.PostRecord;
+import feedshift.views.directory.Remains;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts what a range's events tell one view by shard, on a log node. A view's slice is a plain
@@ -29,6 +33,7 @@ public final class ViewChanges {
   private final Place start;
   private final Place end;
   private final List<Long2ObjectMap<List<PostRecord>>> siblingsByStream;
+  private final Closures closures;
   private final ByteWriter[] slices;
 
   /** Where the event that is being derived lies. */
@@ -36,9 +41,21 @@ public final class ViewChanges {
 
   private long offset;
 
-  /** Takes a directory that covers the range's end. It is not used afterwards. */
+  /** Takes a directory that covers the range's end, and reads it until the last event is added. */
   public ViewChanges(
       ViewApi.Edition edition, Sharding sharding, PostDirectory directory, Place from, Place to) {
+    this(edition, sharding, directory, DirectoryClosures.unbounded(directory, from, to), from, to);
+  }
+
+  /** Here the directory is not used afterwards. */
+  public ViewChanges(
+      ViewApi.Edition edition,
+      Sharding sharding,
+      PostDirectory directory,
+      Closures closures,
+      Place from,
+      Place to) {
+    this.closures = closures;
     view = edition.view();
     owners = new OwnerHash(edition.key());
     this.sharding = sharding;
@@ -60,6 +77,16 @@ public final class ViewChanges {
 
   OwnerHash owners() {
     return owners;
+  }
+
+  /** Whether the range's end holds a close of the author's account. */
+  boolean isClosed(long author) {
+    return closures.isClosed(author);
+  }
+
+  /** For the close that is being derived, see {@link Closures#take}. */
+  @Nullable Remains takeClose(EventView close) {
+    return closures.take(close.actor(), stream, offset);
   }
 
   /** Begins a change to a part, in the shard of a user or restaurant. */

@@ -11,6 +11,7 @@ import feedshift.core.feed.FeedKind;
 import feedshift.engine.Lookups;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.ByteReader;
+import feedshift.views.accounts.ClosedAccounts;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
@@ -24,9 +25,6 @@ import java.util.stream.Stream;
 public final class RestrictionReader {
   /** What a list's entries have in the place of an author. */
   static final long NO_AUTHOR = 0;
-
-  /** So many cells of one reader cost about as much as one row of a feed. */
-  private static final int CELLS_PER_ROW = 8;
 
   private final Snapshot snapshot;
   private final RestrictionsApi.Query query;
@@ -65,7 +63,7 @@ public final class RestrictionReader {
         mutes,
         blocks,
         blocks == 0 ? new long[0] : reader.blocked(budget),
-        query.list() == null ? List.of() : reader.items(query.list(), budget, known));
+        query.list() == null ? List.of() : reader.openItems(query.list(), budget, known));
   }
 
   private static long countOwn(RestrictionsApi.Query query, Kind kind) {
@@ -81,7 +79,7 @@ public final class RestrictionReader {
 
   private long[] blocked(ReadBudget budget) {
     long[] others = query.others();
-    budget.spendOnRows(others.length / CELLS_PER_ROW);
+    budget.spendOnCells(others.length);
     Lookups pairs = new Lookups(others.length);
     for (long other : others) {
       pairs.add(snapshot, RestrictionTables.PAIRS, query.viewer(), other);
@@ -91,6 +89,17 @@ public final class RestrictionReader {
         .filter(i -> own.getOrDefault(others[i], new Restrictions().read(pairs.get(i))).isBlocked())
         .mapToLong(i -> others[i])
         .toArray();
+  }
+
+  private List<Item> openItems(
+      RestrictionsApi.ListStretch list, ReadBudget budget, KnownStretches known) {
+    return ClosedAccounts.leaveOut(
+        snapshot,
+        (after, limit) ->
+            items(new RestrictionsApi.ListStretch(list.kind(), after, limit), budget, known),
+        list.after(),
+        list.limit(),
+        budget::spendOnCells);
   }
 
   /** Each of the viewer's own events may add, move or remove an item. */

@@ -139,7 +139,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [mutes-and-blocks](mutes-and-blocks.md) | the fan-out takes a mute for an unfollow, and a filter in every shard spares other viewers a call |
 | [comments](comments.md) | a comment is stored as a post is, and a post's list lies in a row that SHA-256 names |
 | [takedowns](takedowns.md) | the post directory settles hides as it settles deletes, from a table that keeps any number of them cheap |
-| [closing-accounts](closing-accounts.md) | not built: why a `close` cannot lower other users' totals from the log alone, and what could |
+| [closing-accounts](closing-accounts.md) | built and kept out: a close is one step that nothing bounds. Lists and totals are solved, and its work must still be split |
 | [streams](streams.md) | a position in the stream is a session, and watchers of counters share ordinary reads |
 | [overload](overload.md) | budgets in bytes and time, refusals that are paced, and only the newest connections in a flood |
 | [flow-control](flow-control.md) | one price list for the stores' time |

@@ -1,7 +1,9 @@
 # Stale answers under overload
 
-`bench` counted posts that were not visible within 3 s, at [box scale](box-runs.md) and in two
-[trials at full rates](full-scale-runs.md). A probe is wrong only if a read that *began* over 3 s after the
+Current.
+
+`bench` counted posts that were not visible within 3 s, at [box scale](runs/box-runs.md) and in two
+[trials at full rates](runs/full-scale-runs.md). A probe is wrong only if a read that *began* over 3 s after the
 acknowledgement got 404, so these were stale answers, not slow ones or 503s. A gateway checked its cut only against
 its own log, which leaves the other data center.
 
@@ -48,7 +50,7 @@ guess. With hung or full log disks, starved log nodes or an absent archive, a si
 The pullers tell the gateways directly, and only while they fail. Through control's status, the news would have needed a working control leader, and two more fields in every report.
 
 A starved node's calls time out too. So silence counts only the time that the node was awake, and starts again after a break of 500 ms, which is shorter than any timeout
-across the link. The catch-up is a deadline that each mirrored event extends, and no flag, so it runs out when anything stalls.
+across the link. A gateway [keeps a silence that was long already](bugs/all-gateways-are-unready-for-a-moment.md#a-second-way-while-the-other-side-is-away) through a break of under 3 s. The catch-up is a deadline that each mirrored event extends, and no flag, so it runs out when anything stalls.
 
 ## How far behind
 

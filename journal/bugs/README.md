@@ -143,6 +143,7 @@ Scripts: `faults/links`.
 - [One machine with a wrong MTU stopped its data center](one-small-mtu-stops-a-data-center.md)
 - [One node without a route parted the data centers](one-node-without-a-route-parts-the-data-centers.md)
 - [The end of one side's control outage stalls the other side](end-of-a-control-outage-stalls-the-other-side.md)
+- [Starved stores were buried by a backlog](starved-stores-are-buried-by-a-backlog.md)
 - [The mirror took one sync for each pull](mirror-takes-one-sync-for-each-pull.md)
 
 ## The move
@@ -358,6 +359,7 @@ Scripts: `faults/refill`.
 - [`refill --alone` served an empty side](resumed-lone-refill-serves-an-empty-side.md)
 - [`refill --from-stopped` never ended](refill-from-stopped-never-ends.md)
 - [`refill --from-stopped` waited for late restarts, and ended too soon](refill-from-stopped-waits-for-late-restarts.md)
+- [`refill` started a local cluster's gateways and stores twice](refill-starts-gateways-and-stores-twice.md)
 - [`refill` claimed old logs that older nodes never read](refill-claims-old-logs-that-older-nodes-never-read.md)
 - [`refill` in a copied folder acted on the original](refill-of-a-copied-folder-acts-on-the-original.md)
 - [`refill` refused a disk that turned up later](refill-refuses-a-disk-that-turns-up-later.md)
@@ -369,6 +371,7 @@ Scripts: `faults/refill`.
 
 Scripts: `faults/replicas`.
 
+- [A stall that all nodes shared set off hand-overs](a-shared-stall-sets-off-hand-overs.md)
 - [A bad sector across the commit point was never mended](bad-sector-across-the-commit-point-is-never-mended.md)
 - [A bad sector in a Raft log's newest file ended the node](bad-sector-in-the-newest-log-file.md)
 - [A brief read error at a start kept a side down](brief-read-error-at-a-start-keeps-a-side-down.md)
@@ -489,6 +492,7 @@ Scripts: `faults/stores`.
 - [A saved fetch kept a shard's changes under a later range](saved-fetch-keeps-a-shard-past-its-range.md)
 - [A store that stands still gets all writes refused](store-that-stands-still-refuses-all-writes.md)
 - [A survey for garbage erased sound row copies](survey-erases-sound-row-copies.md)
+- [A cursor made a sound copy look damaged](a-cursor-makes-a-sound-copy-look-damaged.md)
 - [An import of popular authors' posts filled a list node that had held it](weighted-import-fills-a-list-node.md)
 - [An unfollow frees nothing in a full list store](unfollow-frees-nothing-in-a-full-list-store.md)
 - [Deletes stall a full list store](deletes-stall-a-full-list-store.md)

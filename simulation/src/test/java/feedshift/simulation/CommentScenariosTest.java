@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.VersionApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What the random comments leave out: sizes, short texts and the upgrade. */
@@ -154,6 +156,32 @@ class CommentScenariosTest {
     world.runFor(Duration.ofSeconds(10));
     app.save(EAST, events);
     inBothOnceSettled(dc -> assertThat(texts(dc, POST)).containsExactly("b"));
+  }
+
+  /**
+   * An open bug: such a read takes two round trips for every 2,048 comments that it passes. Slow
+   * answers from the store let few comments stand for a million.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
+  void aViewerWhoHasBlockedEveryWriterOfALongListCanReadIt() {
+    int writers = 100;
+    app.save(EAST, app.review(AUTHOR, 1, "a"));
+    app.save(
+        EAST, App.each(0, 25_000, id -> app.comment(CROWD + id % writers, id, AUTHOR, 1, "b")));
+    app.save(EAST, App.each(CROWD, writers, user -> app.restrict("block", READER, user, user)));
+    settle();
+    String list = POST + "/comments?" + AS_READER;
+    assertThat(app.get(EAST, list).json().required("items")).isEmpty();
+    for (int gateway : cluster.nodes(EAST, Role.GATEWAY)) {
+      world.setDelay(
+          cluster.nodes(EAST, Role.LIST)[0], gateway, Duration.ofMillis(100), Duration.ZERO);
+    }
+
+    assertThat(app.once(EAST, App.read(POST + "/comments?viewer=" + AUTHOR)).status())
+        .isEqualTo(200);
+    Http.Reply reply = app.once(EAST, App.read(list));
+    KnownIssue.unless(reply.status() == 200, reply.text());
   }
 
   /** A post's whole list as the reader sees it. The post's count must agree. */

@@ -11,7 +11,7 @@ A gateway failed `/readyz` as soon as one status of control showed a shard witho
 - Control has a new leader, which has heard from no store yet. A rolling restart always brings that, and a busy host makes it last longer.
 - All copies of a shard trail by half a second, or have not reported for 600 ms.
 
-Reads only wait a little in both cases. The failed runs' logs were not kept. But in those of runs that passed, on 0.11.0 as on 0.12.0, nodes turn unready for a quarter of a second just as control's leader changes, and the order for a refill and its end start a new leadership too.
+Reads only wait a little in both cases. The failed runs' logs were not kept. But in those of runs that passed, on 0.11.0 as on 0.12.0, nodes turn unready for a quarter of a second just as control's leader changes, and the order for a refill and its end start a new leadership too. Those lines give no reason, so it is the simulation that ties them to this rule. The script's failure itself [did not recur](../runs/starved-scripts-of-0.12.0.md).
 We first suspected 0.12.0's shorter rehearsal after an outage, and found no sign of it.
 
 ## Fix

@@ -23,4 +23,4 @@ All three failed in the run's first minutes, while the host took 21 to 26% of th
 | `end_of_a_control_outage_stalls_the_other_side` | The slowest read took 2.1 s, where 2 are allowed | 0.4 s, and 1.4 s for 0.11.0 beside it |
 
 I ran them again to tell the host from the code, and changed nothing in them. That does not clear the code: 0.11.0 did not run under that load, and the nodes' logs were not kept.
-This release changed hand-overs and the gateways' readiness, so the first two are leads. To follow them, run both scripts on both releases with a quarter of their cores taken away.
+This release changed hand-overs and the gateways' readiness, so the first two are leads. They were [followed on starved cores](starved-scripts-of-0.12.0.md).

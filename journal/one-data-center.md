@@ -35,4 +35,4 @@ Afterwards the east served neither from its earlier file, nor from one with the 
 ## A regression
 
 `abandon` made "alone" follow the live cluster file. A running gateway then waited for a west that it never sampled, so step 2 of a join stopped all of the east's reads.
-I had not run the join again after that change, and an independent tester found it. A gateway now goes by the file that it started with. `faults/operations/joined_cluster_file_stops_the_lone_sides_reads.py` shows it.
+I had not run the join again after that change, and an independent test by a model found it. A gateway now goes by the file that it started with. `faults/operations/joined_cluster_file_stops_the_lone_sides_reads.py` shows it.

@@ -17,6 +17,7 @@ An operator's page on the move gave the arbitration of mismatches as much room a
 
 I chose the last, by reasoning. The runbook now has only alerts, each with numbered steps, and an index of them. Planned work and lost data have a page each.
 No rule or limit was dropped for the sake of length. Past releases' figures went to [the runs](runs/README.md).
+The user pages now have about 64,000 words, and `docs/internals` about 16,000. So the whole is no shorter, but an operator or an app's developer has less to read past.
 
 [Following the manual](runs/following-the-manual.md) records the trial that the procedures were mended by.
 

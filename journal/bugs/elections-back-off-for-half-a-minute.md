@@ -2,7 +2,7 @@
 
 ## Found by
 
-A tester's reading of the code, by a model, and then shown in simulation.
+A reading of the code, by a model, and then shown in simulation.
 
 ## How it showed
 

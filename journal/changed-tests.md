@@ -117,7 +117,7 @@ A model that had not written these changes judged each from its diff.
 
 | test | change | verdict |
 | --- | --- | --- |
-| the checker | gives a partition that is recorded as overloaded the contract's longer catch-up | as strict, since no earlier test records one |
+| the checker | gives a partition that is recorded as overloaded the specification's longer catch-up | as strict, since no earlier test records one |
 | `SlowCatchUpTest` | a catch-up that gains must go on serving | as strict |
 | `NarrowLinkTest`, `ShippingTest` | one case of each waits for its set-up, where it raced with it | as strict |
 | `ReadsIT`, `UpgradeIT`, `FullListStoreIT` | the first also runs on `dev`, and the others start earlier | as strict |
@@ -249,10 +249,10 @@ It draws no random number. A purge still has five minutes, and the search for te
 
 ### The erased form of old short texts
 
-[This form](bugs/purge-leaves-a-short-text.md) was **taken back before the release** (36e181bc). The first reader had found it within the contract, though it kept nothing secret: a log node worked the exact text out in about a millisecond.
+[This form](bugs/purge-leaves-a-short-text.md) was **taken back before the release** (36e181bc). The first reader had found it within the specification, though it kept nothing secret: a log node worked the exact text out in about a millisecond.
 By reading, one old or absent replica also stopped a whole pass at the first such text, so that later texts of any length stayed too. As in 0.9.2, a purge now erases everything else, and is never `done` while such a text stays.
 
-One finding holds for the other erased forms too. The contract lets "a hash" stay, and does not name the CRC, which makes any search 2^32 times shorter.
+One finding holds for the other erased forms too. The specification lets "a hash" stay, and does not name the CRC, which makes any search 2^32 times shorter.
 `docs/erasure.md` now says why the checksum stays, and that any text of up to 8 bytes can be found.
 
 ### A falling backlog as gain
@@ -262,7 +262,7 @@ The new measure asks that the backlog shrinks each second by half a second of th
 A standstill of 3 s still gives 503, and answers carry `Feedshift-Behind` throughout.
 
 If gain means the age of what is shown, the fix is outside the rule. In one case of `CatchUpTest`, that age grows from 60 to 120 s while the side serves.
-So the fix eased the criterion, and made nothing faster. `docs/guarantees.md` and the README state both measures, but the contract does not.
+So the fix eased the criterion, and made nothing faster. `docs/guarantees.md` and the README state both measures, but the specification does not.
 
 ### The last changes
 
@@ -407,7 +407,7 @@ Each follows a change of the product. None concerns a lost event or a wrong answ
 | `RelaysTest.relaysOfferToDeriveOnlyForALogNodeThatIsShortOfTime` | Relays must now offer to derive every chunk | Reversed on purpose |
 | `OverflowTest` | The overflow may have an eleventh extent | As strict. Data is still offered ten |
 | `ForecastTest`, `SafeMoveTest`, `NodeMemoryTest`, `LocalPlanTest` and `ClusterVersionTest` | They use or expect other sizes, or the new version | As exact |
-| `RefreshCheck` | A mute or a block between two pages allows 410 | The contract says so. Traffic without them is judged as before |
+| `RefreshCheck` | A mute or a block between two pages allows 410 | The specification says so. Traffic without them is judged as before |
 
 ### As strict, or stricter
 

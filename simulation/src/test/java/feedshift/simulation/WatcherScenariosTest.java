@@ -131,6 +131,26 @@ class WatcherScenariosTest {
   }
 
   @Test
+  void anEventHasTheOwnWritesFromBeforeTheLastOneThoughTheCutsTrail() {
+    for (int log : cluster.nodes(EAST, Role.LOG)) {
+      for (int control : cluster.nodes(EAST, Role.CONTROL)) {
+        world.setDelay(log, control, Duration.ofMillis(600), Duration.ZERO);
+      }
+    }
+    Client client = new Client("posts=%s&users=%d&viewer=%d".formatted(POST, CROWD, CROWD));
+    int eventsBeforeOwnLike = 0;
+    for (int id = 1; id <= 40; id++) {
+      app.save(EAST, app.like(id == 20 ? CROWD : CROWD + 1, id, AUTHOR, 1));
+      eventsBeforeOwnLike = id == 20 ? client.events.size() : eventsBeforeOwnLike;
+      world.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(client.events.stream().skip(eventsBeforeOwnLike + 1))
+        .isNotEmpty()
+        .allMatch(event -> event.at("/users/" + CROWD + "/likes").asLong() == 1);
+  }
+
+  @Test
   void withLikesADoubleTapAddsOneLiker() {
     Client refused = new Client("posts=" + POST + "&include=likes");
     world.runFor(SECOND);

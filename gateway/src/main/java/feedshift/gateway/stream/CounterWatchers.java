@@ -89,11 +89,15 @@ public final class CounterWatchers {
 
   /** Keeps the exchange's answer open if its read succeeds. */
   public void watch(
-      Exchange exchange, Query.Counts counts, @Nullable View view, BooleanSupplier hasToken) {
+      Exchange exchange,
+      Query.Counts counts,
+      boolean hasViewer,
+      @Nullable View view,
+      BooleanSupplier hasToken) {
     UpgradeGate.require(node, ClusterVersion.V0_11_0, "watching counters");
     BooleanSupplier isAbandoned = exchange.request().isAbandoned();
     BooleanSupplier isWanted = () -> hasToken.getAsBoolean() && !isAbandoned.getAsBoolean();
-    Watcher watcher = new Watcher(host, counts, view, exchange.session(), isWanted);
+    Watcher watcher = new Watcher(host, counts, hasViewer, view, exchange.session(), isWanted);
     exchange.filterAnswer(first -> first.status() == 200 ? open(watcher, first) : first);
   }
 
@@ -152,9 +156,15 @@ public final class CounterWatchers {
   }
 
   /**
-   * A first answer may have shown its viewer's own writes ahead of the cut. A shared read has no
-   * viewer, so such a watcher is passed over until the cut holds them.
+   * A shared read has no viewer. So a watcher is passed over until the cut holds the own writes
+   * that its first answer showed, and those that its viewer may have made before its last event.
    */
+  private boolean holdsOwnWrites(Cut cut, Watcher watcher) {
+    return watcher.session.isMetBy(cut, node.dc(), Session.NOBODY)
+        && (!watcher.hasViewer
+            || node.freshness().holdsHomeWritesBefore(watcher.listeningSinceNanos, cut));
+  }
+
   private List<Watcher> takeDue() {
     long now = host.nanoTime();
     Cut cut = node.safeCut();
@@ -167,7 +177,7 @@ public final class CounterWatchers {
         end(watcher);
       } else if (!watcher.isListening()) {
         enqueue(watcher, now);
-      } else if (watcher.session.isMetBy(cut, node.dc(), Session.NOBODY)) {
+      } else if (holdsOwnWrites(cut, watcher)) {
         due.add(watcher);
         taken += weightOf(watcher);
       } else if (now - watcher.dueNanos < StreamRead.CUT_DEADLINE.toNanos()) {

@@ -25,11 +25,15 @@ final class Watcher implements Response.Stream {
   private static final String HEARTBEAT = ":\n\n";
 
   final Query.Counts counts;
+  final boolean hasViewer;
   final @Nullable View view;
   final Session session;
 
   /** When its counters are to be read next. */
   long dueNanos;
+
+  /** When its client became ready for the next event. */
+  long listeningSinceNanos;
 
   private final Host host;
   private final BooleanSupplier isWanted;
@@ -49,11 +53,13 @@ final class Watcher implements Response.Stream {
   Watcher(
       Host host,
       Query.Counts counts,
+      boolean hasViewer,
       @Nullable View view,
       Session session,
       BooleanSupplier isWanted) {
     this.host = host;
     this.counts = counts;
+    this.hasViewer = hasViewer;
     this.view = view;
     this.session = session;
     this.isWanted = isWanted;
@@ -97,6 +103,7 @@ final class Watcher implements Response.Stream {
   @Override
   public void next(Consumer<byte[]> onChunk, Runnable onFailure) {
     client = onChunk;
+    listeningSinceNanos = host.nanoTime();
     flush();
   }
 

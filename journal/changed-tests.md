@@ -470,4 +470,20 @@ None concerns a lost event or a wrong answer.
 
 Random runs now have comments and takedowns, so each seed plays another story than in 0.11.0.
 
-One change came after this reading, and had no second reader. `SafeMoveTest` expects a peak of 10,383 MiB in place of 10,123, since a row copy now counts 0.8 of a list copy's bytes in place of 0.78.
+### Later changes
+
+Another model, which wrote none of them, read the changes to existing tests and fault scripts from e90347cd to f52a8eb3, and two older ones that had no second reader. It judged by reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `leader_acknowledges_only_what_its_disk_has` | A slow leader now hands over, so its spell ends when it logs that, and not at the last poll of its metric | As strict for each write, with the same delays, limit and load. It judges the writes of about 1.4 s where it judged 5, and none during the hand-over. A leader that skipped its own sync would fail on its first write |
+| `SafeMoveTest` | It expects a peak of 10,383 MiB in place of 10,123 | As exact. A row copy now counts 0.8 of a list copy's bytes in place of 0.78, and the 10,000 MiB that must be too few and the 11,000 that must do are the same. It is the only change to this test since 0.11.0 |
+| `GeneratedClientsIT`'s `App.java`, in 0.11.0 | Its call for counters has one more `null` | As strict, with the same expected lines. But it shows that a Java client that is generated anew needs an edit whenever a call gains a parameter |
+| `ControlStateTest.theOtherSideGetsALargeCutInPartsUnlessItIsARefillsFirst` | It expects 24 parts where it expected 2 | As exact. It still checks every position, and that the refill's first cut stays whole |
+| `RelaysTest`, the short replay | Its log declines whatever it may | Stricter |
+| The simulation's slow syncs | They also delay a log node's background work | Stricter |
+| `FlowModel` | It tells the planner of the stores' lag, as the controller does | No expectation has changed |
+| `SeedsTest` | Its seeds may run side by side | The same seeds and assertions |
+| `DashboardIT` | Three cases go on with further steps | Stricter |
+
+The other changes only follow a moved class, a constructor or a renamed page, or move a fixture, as in `StarvedLeaderTest` and `NaiveViews`.

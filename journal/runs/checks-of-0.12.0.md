@@ -3,7 +3,7 @@
 A model that wrote none of this release's code read many of its changes, and ran the unchanged programs as separate processes on four cores. The load and the checker share no code with the project, and are not in this repository.
 **No run under load lost an acknowledged event or gave a wrong answer.** Three bugs of 0.11.0's spare list copies showed, and all are fixed. One of them let a copy serve that had been damaged on purpose.
 
-The last two runs were on e0a46241. One change of product code came after them, and was only read: 59fe5fd1, which lets a backlog have more entries in flight.
+A second model [repeated the check on the release's last code](#the-last-check), f52a8eb3, with the same result.
 
 Each line is one run. The seeds choose the faults and the events, but threads and timing differ between runs. [The changed tests](../changed-tests.md#release-0120) were judged separately.
 
@@ -92,12 +92,90 @@ These checks did not run the three scripts again after the fixes.
 
 None needed mending. Most of the other scripts have still not run on the last three releases.
 
+## The last check
+
+Another model that wrote none of the code extended the load and the checker. The closed groups now also send rivals to both sides at once, such as a comment against a post, or a hide against an unhide.
+There are readers of the stream with `types` and `part`, and batches that go out twice at once. Watchers' delays, stand-ins, and calls beside a lost zone or list node now count toward the verdict.
+
+A second script builds feeds and lists of thousands of entries, with odd ids and times. After each step of a move, a purge and a rollback, it compares some of them whole with a plain model.
+
+67 kinds of error were planted in clean records, one of each kind, and the checker saw them all. The second script had no planted error.
+
+### The runs on f52a8eb3
+
+Each had four cores for both data centers and the load, and a fresh seed. All ended with reads of both stores.
+
+| seed | what happened meanwhile | events | result |
+| --- | --- | --- | --- |
+| 1321 | Moves and purges, with five kills of log, control and row nodes, and leaders that stutter | 9,560 | passed, with 27 slow reads |
+| 1322 | Moves and purges, with four power cuts of a side, one of them in a partition | 5,492 | passed |
+| 1323 | Three zones, hubs and an archive. Two zones are lost with their disks, one after the other, beside purges | 6,083 | passed |
+| 1324 | List nodes with spares are killed and frozen, beside purges | 4,629 | passed |
+| 1325 | The second script, with many takedowns | 42,162 | Nine of its ten comparisons ran before its time was up, and passed. No copy was dropped |
+| 1326 | A side loses two log disks in a partition, and is refilled beside a move | 3,154 | passed |
+
+### The promises
+
+The words are those of the project's brief, [the guarantees](../../docs/guarantees.md) and the manual. "Held" means that no answer in these six runs on f52a8eb3 broke the promise.
+
+| promise | result |
+| --- | --- |
+| "No saved event is lost to crashes, pauses or restarts." | Held, also through power cuts that drop unsynced writes |
+| "Every saved event counts exactly once in every counter, including across replay, cutover and rollback. Counters never go backward." | Held |
+| "Each feed is ordered by event time with ties broken by event ID. No entry is missing, duplicated or resurrected after deletion, whichever store serves it." | Held |
+| "An author reads their own saved writes immediately." | Held |
+| "Others in either data center see them within 3 seconds while the data centers are connected." | Held. No answer had `Feedshift-Behind` outside a fault and the 10 s after it |
+| "During a partition, cross-center visibility may be delayed but never reordered." | Held |
+| "Migration never refuses writes." | Held. No call got 429 or 503 outside a fault and the 3 s after its nodes were ready |
+| "Only a shard in the middle of its cutover may delay reads, for at most 1 second." | **Not shown in run 1321.** From 4 to 16 s after two killed nodes were ready again, 27 reads took 1.0 to 1.6 s. All had a session, which may wait for the other side's events. The other runs had no such read outside a fault |
+| "feed reads stay under 30 ms at p99" | Not checked here. See [the performance](../../docs/performance.md) |
+| "Other content for a saved (`actor`, `id`) gets 409 and changes nothing." | Held, and rivals that both sides accepted gave the documented winner |
+| "A chain of refreshes shows, once, every post that enters the feed within two minutes of its `time`." | Held |
+| "A page is full unless the feed ends, and `next` is null at the end." | Held |
+| "A read includes all that an earlier, finished read included, through any gateway." | Held |
+| "A page's entries, texts and counters come from one state, as do batched counters." | Held |
+| "A request with the latest `Feedshift-Session` gets own writes and never backward in either data center." | Held |
+| "One epoch of a shard has one store, and a gateway never returns to an older epoch." | Held |
+| "No stand-in answers for a shard that is held, paused, stopped or rolled back." | Held, for the 70 pages that came from one |
+| "An export holds, once each, all events that were acknowledged before it began, or it fails." | Held |
+| "An invalid request gets 400 and saves nothing." | Held |
+| "Answers depend only on the set of saved events." | Held |
+| "Writes no longer get 503 when a log partition changes its leader." | Held for the batches that test it, and their `saved` added up. Writes did get 503 while a group had no majority |
+| The stream "gives every saved event that matches", and "only events that every reader in that data center can see". "Within one data center, each event comes once." | Held, for five readers in each run |
+| A watcher gets another event "within a second of any change" | Held outside faults. The slowest came 0.86 s after a reader had seen the change |
+| With mutes and blocks, "Pages and lists stay full, and the viewer sees their own mutes and blocks at once." | Held, with every row of [the table](../../docs/moderation.md#mutes-and-blocks) |
+| For comments, "a viewer sees their own comments, edits and deletes at once" | Held, and so did the lists, the numbers and the statuses |
+| A hidden post is in no page or list. "After an `unhide` it is back in its place, with any edits that it has had meanwhile." | Held |
+| With spare list copies, "a dead one fails no read" | Held for 1,190 calls |
+| Of three zones, "the loss of any one loses no saved event. After a few seconds it also fails no call that the row store serves" | Held for 1,609 calls, from 5 s after each loss on |
+| A purge "exits with 0 only when every log node and store node has reported that its files are free of those texts" | Held for 13 purges, in the logs and the archive. The search does not unpack row files |
+
+### The runs before them
+
+| commit | seed | what happened meanwhile | events | result |
+| --- | --- | --- | --- | --- |
+| 62c9261c | 1301 | Leaders stutter, freeze, are cut off and get failing disks | 14,858 | passed, with 9 slow reads |
+| 62c9261c | 1302 | The second script, from 0.11.0 on, and then an export and an import | 29,295 | no wrong answer, but two sound copies were dropped |
+| 62c9261c | 1303 | List nodes with spares are killed and frozen, also while verified shards wait | 9,330 | passed |
+| 62c9261c | 1304 | Zones lose power or their disks, or are cut off | 6,634 | One call failed, on a connection that the load had kept to a gateway's earlier process. The load now drops those. No wrong answer |
+| 62c9261c | 1305 | Two refills with an archive, beside moves and purges | 5,472 | passed |
+| 7671aae0 | 1306 | Log seats move while replicas crash, one of them onto an empty disk | 8,922 | passed |
+| 7671aae0 | 1313 | The second script, with many takedowns | 44,817 | passed |
+| 7671aae0 | 1314 | Outages of all control nodes, and partitions | 11,604 | passed. The other side refused no plain read |
+| 7671aae0 | 1315 | A rolling upgrade from 0.11.0, with leaders that stutter | 9,492 | passed |
+| 1f9fd341 | 1316 | The same from 0.9.3 | 9,724 | passed |
+| 1f9fd341 | 1317 | A second move, with stalling log disks and partitions | 9,918 | passed |
+
+**The checks missed a bug that they had set off.** Run 1302, and a like run with `close`, made row nodes [drop five sound copies](../bugs/a-cursor-makes-a-sound-copy-look-damaged.md). No answer was wrong, so both passed, and a property test found the bug.
+Both checkers now also search the nodes' logs for dropped copies, in runs without disk faults. Runs 1313 and 1325 have the fix, and dropped none.
+
+**One find kept [`close`](../closing-accounts.md) out of the release.** Two runs with 27 small closes gave no wrong answer. But closing an account with 200,000 posts failed other users' reads for seconds in three runs of three, and once ended a node with a heap of 440 MB.
+With 50,000 posts one call failed, and with 20,000 or none, no call did.
+
 ## Not tried
 
-- `close`, which this release does not have.
-- A rolling upgrade from 0.9.3, and one from 0.11.0 on the release's last code.
-- Zones, hubs, an archive, an overflow and moved log seats with this release's code.
-- A restart proof beside a replaced machine or a moving seat, under load.
-- Rival comments and takedowns, which both sides accept under one identity.
+- An overflow of the list store, and an abandoned side, with the last code.
+- A restart proof beside a replaced machine, under load.
 - A wrong copy beside a stand-in, and a wrong block filter or count of takedowns, which no digest covers.
-- Relays at a real size, idle threads, and hand-overs for a starved host.
+- A relay's use of its disk and a log node's declined chunks, which no run recorded, and hand-overs for a starved host.
+- A partition of a whole minute, and any load near the full rates.

@@ -137,17 +137,22 @@ class WatcherScenariosTest {
         world.setDelay(log, control, Duration.ofMillis(600), Duration.ZERO);
       }
     }
-    Client client = new Client("posts=%s&users=%d&viewer=%d".formatted(POST, CROWD, CROWD));
-    int eventsBeforeOwnLike = 0;
-    for (int id = 1; id <= 40; id++) {
-      app.save(EAST, app.like(id == 20 ? CROWD : CROWD + 1, id, AUTHOR, 1));
-      eventsBeforeOwnLike = id == 20 ? client.events.size() : eventsBeforeOwnLike;
-      world.runFor(Duration.ofMillis(200));
+    Client client = new Client("posts=" + POST + "&viewer=" + CROWD);
+    List<Integer> eventsBeforeEachLike = new ArrayList<>();
+    for (int id = 1; id <= 100; id++) {
+      app.save(EAST, app.like(CROWD, id, AUTHOR, 1));
+      eventsBeforeEachLike.add(client.events.size());
+      world.runFor(Duration.ofMillis(100));
     }
 
-    assertThat(client.events.stream().skip(eventsBeforeOwnLike + 1))
-        .isNotEmpty()
-        .allMatch(event -> event.at("/users/" + CROWD + "/likes").asLong() == 1);
+    List<Long> shown = client.likes();
+    assertThat(shown).hasSizeGreaterThan(3);
+    for (int event = 1; event < shown.size(); event++) {
+      int previous = event - 1;
+      assertThat(shown.get(event))
+          .isGreaterThanOrEqualTo(
+              eventsBeforeEachLike.stream().filter(events -> events <= previous).count());
+    }
   }
 
   @Test

@@ -298,6 +298,7 @@ Scripts: `faults/proxies`.
 
 Scripts: `faults/reads`.
 
+- [A watcher's events lacked its viewer's new writes](watched-counters-lack-own-writes.md)
 - [A busy feed's refreshes missed the posts that `abandon` showed](busy-chain-misses-the-posts-that-abandon-shows.md)
 - [A chain of refreshes missed the posts that a refill brought back](refresh-misses-a-post-across-abandon.md)
 - [A chosen id hid another post from a refresh](chosen-id-hides-a-post-from-a-refresh.md)

@@ -39,7 +39,7 @@ These are seconds at full scale, with 11 log machines. They are **arithmetic:** 
 | catch-up, digests and trial | 25 | 25 | 25 | 25 | 25 |
 | the move | 152 | 128 | 113 | 103 | 96 |
 
-That needs one content shard for each node of a team. Some costs do not fall with more machines: every node takes in 1 GB of headers and sorts them, for about 11 CPU-s, and compiles for 12. The log's higher rate allowed 30 s.
+That needs one content shard for each node of a team, which `deploy` [now plans](runs/twice-the-peak.md#the-slice). Some costs do not fall with more machines: every node takes in 1 GB of headers and sorts them, for about 11 CPU-s, and compiles for 12. The log's higher rate allowed 30 s.
 
 ## The log's rate was too high
 

@@ -93,6 +93,8 @@ I found no single cause inside the process. [Hand-overs](../hand-overs.md) has t
 
 ## Twice the peak
 
+[A later run](twice-the-peak.md) had the pages and a move too, and no role gave out in it.
+
 The third cluster took 600,000 events and 20,000 pages a second for 50 s, with no move. The stores' lag stayed under 15 ms on average. The gateways' ack p50 was 21 to 28 ms, and their p99 57 to 115 in windows of 10 s.
 
 | busy cores of three | at the peak | at twice the events |

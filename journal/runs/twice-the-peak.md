@@ -119,8 +119,16 @@ The east's sending fell to under half for two minutes, just when one of its node
 
 This question was also written before its run. The catch-up after a partition took 13.7 s at full scale, and [its flow control](../backlogs.md) has changed since. Does it now take under 10 s, with no failed call, where each node has its full share of the peak and a real network?
 
+The machines were laid out as in the first slice, with the large run's code and a twentieth of the history. They took 75,000 events and 5,000 pages a second. The link was cut once, for 60 s, on the row store. That took 14 core-hours.
+
+**No call failed, no answer was wrong, and the catch-up took about 10 s.** Bench says 9.4 s, but the heal was noted 0.5 to 0.9 s late. So the floor is at best just met. The last answer with `Feedshift-Behind` came after 6 s in the east, and after nearly 10 in the west.
+Meanwhile the page p99 of the worst 10 s was 31 ms. The ack p99 of a second rose from about 20 ms to between 45 and 140, for 3 s in the east and 6 s in the west.
+A slice has a quarter of the posts that every feed node takes in, and its data fits every cache. So this does not show that the full scale meets the floor.
+
+Before the cut, a load machine fell up to 0.2 s behind its schedule during the move. That gave the run a worst page p99 of 334 ms, all of it outside the gateways, and an ack ratio of 2.27.
+
 ## What did not run
 
 - A series of three runs, and any run on 256 cores.
 - Pages that gather with the hot sets off, and row data of four times the memory. A row node had 16 GiB for about 8 GB of data.
-- The catch-up after a partition, a power cut and a lost zone, with the changes that followed the first run.
+- A partition at full scale, a power cut and a lost zone, with the changes that followed the first run.

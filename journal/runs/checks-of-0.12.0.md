@@ -3,7 +3,7 @@
 A model that wrote none of this release's code read many of its changes, and ran the unchanged programs as separate processes on four cores. The load and the checker share no code with the project, and are not in this repository.
 **No run under load lost an acknowledged event or gave a wrong answer.** Three bugs of 0.11.0's spare list copies showed, and all are fixed. One of them let a copy serve that had been damaged on purpose.
 
-A second model [repeated the check on the release's last code](#the-last-check), f52a8eb3, with the same result.
+A second model [repeated the check near the release's last code](#the-last-check), on f52a8eb3, with the same result. Only [a fix of watched counters](../bugs/watched-counters-lack-own-writes.md) came later, and the simulation checked that.
 
 Each line is one run. The seeds choose the faults and the events, but threads and timing differ between runs. [The changed tests](../changed-tests.md#release-0120) were judged separately.
 

@@ -96,13 +96,21 @@ final class DiskClock {
   /** Runs a transfer in its turn, with so many under way on the machine on average. */
   void run(Kind kind, double depth, Runnable transfer) {
     Field usualTime = kind == Kind.READ ? Field.USUAL_READ_NANOS : Field.USUAL_WRITE_NANOS;
+    long t0 = host.nanoTime();
     if (kind != Kind.READ) {
       host.rest(nanosUntil(get(Field.WRITES_PAUSED_UNTIL), host.nanoTime()));
     }
+    long t1 = host.nanoTime();
     host.rest(book((long) (usualNanos(usualTime) / depth)));
     long began = host.nanoTime();
     transfer.run();
     long took = host.nanoTime() - began;
+    int c = kind == Kind.READ ? 0 : 8;
+    feedshift.runtime.Lab.add(c, 1);
+    feedshift.runtime.Lab.add(c + 1, took);
+    feedshift.runtime.Lab.add(c + 2, began - t1);
+    feedshift.runtime.Lab.add(c + 3, t1 - t0);
+    feedshift.runtime.Lab.add(c + 4, took > LEAST_STALL_NANOS ? took / 1000000 : 0);
     long usual = usualNanos(usualTime);
     set(usualTime, usual + (Math.min(took, MOST_COUNTED * usual) - usual) / SMOOTHING);
     if (kind == Kind.WRITE) {
@@ -121,7 +129,7 @@ final class DiskClock {
     long before = Math.clamp(get(Field.STALLED_NANOS), 0, 2 * TOLERATED_STALL_NANOS);
     long stalled = Math.max(0, before - passed / FORGIVEN_PART) + (isStall ? took : 0);
     set(Field.STALLED_NANOS, stalled);
-    return isStall && stalled > TOLERATED_STALL_NANOS;
+    return isStall && stalled > feedshift.runtime.Lab.get(5, 50) * 1_000_000;
   }
 
   private long since(Field moment, long now) {
@@ -153,6 +161,7 @@ final class DiskClock {
     if (pause > 0 && nanosUntil(get(Field.WRITES_PAUSED_UNTIL), now) == 0) {
       set(Field.WRITES_PAUSED_UNTIL, now + pause);
       earned -= pause;
+      feedshift.runtime.Lab.add(16, pause);
     }
     set(Field.EARNED_PAUSE_NANOS, earned + EARNED_PER_WRITE_NANOS);
   }

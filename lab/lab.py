@@ -60,9 +60,9 @@ def events(t0,t1):
             if m:=re.search(r'digested (\d+) MiB at cut \d+ in (\d+)',l): ev['dig'+n.split('-')[1]+third]+=[t-t0-int(m[2])/1e3,t-t0]
             if ' WARN ' in l or ' ERROR ' in l: ev['warn'].append(f'{t-t0:.0f} {n} {l[31:130]}')
     return ev
-def analyse(spec,out,S,sets):
+def analyse(spec,out,S,sets,n_round):
     r=json.load(open(out+'/result.json')); s0=r['start_unix_ms']/1e3
-    say('## '+spec+' '+' '.join(f'{k}={r.get(v)}' for k,v in dict(move='move_s',whole='whole_s',base='ack_p99_baseline_ms',ratio='ack_p99_ratio',wratio='ack_p99_whole_ratio',page='page_p99_worst_ms',failed='failed_calls',wrong='wrong').items()),'steal',(S[-1][3][2]-S[0][3][2])//100)
+    say('## '+spec+' '+' '.join(f'{k}={r.get(v)}' for k,v in dict(move='move_s',whole='whole_s',base='ack_p99_baseline_ms',ratio='ack_p99_ratio',wratio='ack_p99_whole_ratio',w10='ack_p99_worst_ratio',page='page_p99_worst_ms',failed='failed_calls',wrong='wrong').items()),'steal',(S[-1][3][2]-S[0][3][2])//100)
     sec=co.defaultdict(list); ph={}
     for x in csv.DictReader(open(out+'/seconds.csv')): sec[int(x['second'])].append(x); ph[int(x['second'])]=x['phase']
     m0=min(s for s in ph if ph[s]=='move'); ev=events(s0+m0-1,time.time()); warn=ev.pop('warn',[])
@@ -90,13 +90,15 @@ def analyse(spec,out,S,sets):
     for k in line:
         for turn in [None]+list(range(len(sets))):
             g=G.get((k,turn))
+            if n_round and k not in('trailing',): continue
             if not g or (turn is not None and (k=='fetch' or len(g)<2)): continue
             n=len(g); cpu=sum((x[1] for x in g),co.Counter()); wt=sum((x[3] for x in g),co.Counter()); io=[sum(x[2][i] for x in g)/n for i in range(27)]; a=[y for x in g for y in x[0]]; c=io[3:]
             # MB/s, transfers a second, ms for each, and threads in the transfer, the clock, a pause and the whole call.
             def disk(w,c): return f" {w}{c[5]/1e6:.0f} n{c[0]:.0f} {c[1]/c[0]/1e6:.2f}ms q{c[1]/1e9:.1f}/{c[2]/1e9:.1f}/{c[3]/1e9:.1f}/{c[6]/1e9:.1f} st{c[4]:.0f}" if c[0]>100 else ''
             say(f"{k[:5] if turn is None else ' '+'abcdef'[turn]} {n}s p99 {st.median(a):.1f}/{st.mean(a):.1f} cpu{sum(cpu.values())/n:.0f} idle {cpu['row.idle']/n:.1f}w{wt['row.idle']/n:.1f} rq{sum(wt[c] for c in RQ)/n:.1f}"+disk('R',c)+disk('W',c[8:])+(f" P{c[16]/1e9:.2f}" if c[16] else '')+(f" dev {io[0]/1e6:.0f}/{io[1]/1e6:.0f}" if turn is None else ''))
             if turn is None:
-                if k=='baseline': base={c:v/n for c,v in cpu.items()}; continue
+                if k=='baseline': continue
+                g0=G[('baseline',None)]; base={c:v/len(g0) for c,v in sum((x[1] for x in g0),co.Counter()).items()}
                 say('   ',' '.join(f'{c} {v:.0f}' for c,v in sorted(((c,v-base.get(c,0)*n) for c,v in cpu.items()),key=lambda i:-i[1])[:6]),'|',' '.join(line[k][:40]))
 os.environ['LABSKIP']='1'
 def down():
@@ -134,7 +136,7 @@ try:
         except subprocess.TimeoutExpired: g.terminate(); say('timeout')
         stop.append(1); w.join()
         if SYN: SYN[3].kill()
-        try: analyse(spec,out,S,sets)
+        try: analyse(spec,out,S,sets,n)
         except Exception: say(traceback.format_exc()[-600:],rd(out+'.err')[-500:])
 finally:
     down(); say(f'done {time.time()-T0:.0f}')

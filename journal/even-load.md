@@ -2,7 +2,7 @@
 
 Current. It changes the pauses, the two parts of the cores and the rates of [idle-move](idle-move.md). [Every run](runs/box-runs-of-0.12.0.md) has a page of its own.
 
-The move now takes 49 to 58 s, and 69 to 79 until the third copy. The ack ratio was 1.07, 1.14 and 1.38, so the worst run still misses its floor.
+The move now takes 49 to 58 s, and 69 to 79 until the third copy. The ack ratio was 1.07, 1.14 and 1.38, so the worst run still misses its floor. That page also has a later series.
 
 ## The problem
 
@@ -81,5 +81,5 @@ That gives the limit. A ratio of 1.25 allows about 7.5 more cores, and a move ta
 ## What is left
 
 - **The slow spell.** It came in about half of the runs, after 8 to 13 GB. The pauses shorten it, but its first stalls reach the log. Only smaller files can avoid it.
-- **The third copy** slows acknowledgements more than the move does, so its rate is probably too high.
+- **The third copy** slows acknowledgements more than the move does, but [a lower rate hardly helps](runs/box-runs-of-0.12.0.md#the-third-copys-rate).
 - **Compiling takes about 100 CPU-s,** a quarter of the move, and all row nodes compile the same code.

@@ -235,3 +235,36 @@ through a load of 91 s and the wait for quiet. I did not profile it.
 
 **Pages held their rate** while the peers' fell, so those ratios rose. Part of that may be luck with the load: Cassandra's 280 is its lowest figure here, and
 against its best, 517, our 6,200 is 12 times.
+
+## Release 0.12.0 at `box`
+
+This is one run of da425fc3, with 102.3M entries and seed 771204. That commit is main with [some trials' switches](runs/box-runs-of-0.12.0.md#the-third-copys-rate), all of them off.
+Feedshift ran alone on eight cores for nine minutes, in which the machine lost 159 CPU-s to its host. The servers and the engines then ran side by side on eight cores each, for 14 minutes, and it lost 85. No page was wrong.
+
+**The backfill's meter had to be mended first.** It stopped at the cutover, and the rate was for three copies. Since 0.11.0, a large move on one machine has only two by then, so the ratio would have flattered us. It now runs until `finish` has ended. No published figure had this fault.
+
+| | Feedshift | peer | ratio |
+| --- | --- | --- | --- |
+| backfill, and the same without the warm-up | 1,170,000, 1,450,000 | 180,000 | 6.5, 8.1 |
+| fan-out, against Cassandra and Redis | 438,000 | 61,000, 106,000 | 7.2, 4.1 |
+| pages, against Cassandra: all, and the warm rounds | 3,910; 5,840, 4,810, 4,930 | 196; 250, 229, 197 | 20; 22 |
+| against Cassandra with post rows only | the same | 594; 615, 615, 640 | 6.6; 8.0 |
+| against Redis | the same | 9,740; 6,410, 6,560, 9,010 | 0.40; 0.75 |
+| pages with the gateway | 2,380; 2,500, 2,790, 3,130 | | |
+| engines: bulk | 23.6M, 56.8M, 46.5M | 17.2M, 17.7M, 18.1M | 2.08 |
+| engines: fan-out | 1.03M, 1.20M, 1.58M | 248,000, 257,000, 261,000 | 4.83 |
+| engines: pages, against Zstandard | 2,600, 3,080, 3,130 | 1,060, 903, 1,230 | 2.79 |
+| engines: bytes, against Zstandard | 26.5 | 29.5 | 1.11 |
+
+| CPU-seconds | row nodes before it | log and control | row | list |
+| --- | --- | --- | --- | --- |
+| the move, with a cutover after 40 s | 40.3 | 27.4 | 123 | 18.1 |
+| fan-out, in 32 s | | 32.0 | 109 | |
+
+The copy took 22.1 s of Redis, 56.4 s of the copier and 428 s of Cassandra. RocksDB's losing settings gave 3.73M, 3.83M and 3.85M in bulk and 180,000, 184,000 and 210,000 in fan-out with Zstandard, and 835, 1,080 and 1,080 pages and 40.8 bytes without.
+
+- **All four goals against the servers are missed.** The worst is pages against Redis. Redis's warm rounds were slower than its first 25 s, for a reason that I do not know, so 0.40 is the figure to trust.
+- Cassandra's rates are 17 to 50% below those of [the first runs at this size](#at-box-size), so this machine was slower. Our warm backfill fell by two thirds, and its row nodes use three times the CPU. Entries have since come to [stand alone](standalone-entries.md), and a third copy is verified by itself. I did not isolate either.
+- Redis was Debian's 7.0.15 this time, and 8.8.0 before.
+- **Nothing was done about the worst ratio.** The row engine by itself reads under a third as many pages as Redis, so no change to the node's loop or its messages can close the gap. It still takes fewer lookups for a page.
+- The engines' rows are still not equal, as the goals ask.

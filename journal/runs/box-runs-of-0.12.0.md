@@ -1,8 +1,51 @@
 # The runs at `box` on the way to 0.12.0
 
-These are the runs behind [even-load](../even-load.md). Each series had one 32-core AMD EPYC virtual machine to itself. None had a wrong answer.
+The first sections have the last runs before the release. From "After the even load" on, they are the earlier runs behind [even-load](../even-load.md). Each series had one 32-core AMD EPYC virtual machine to itself. None had a wrong answer.
 
-## The result
+<!--FINAL-->
+## The other workloads
+
+These ran once each on 8e86c7cc, with `--seed 771206 --baseline-s 25 --after-s 5 --keep-list`, a new cluster and the final check. The first three had no failed call.
+
+| workload | move, s | whole, s | ack p99, ms: baseline, move | ack ratio: move, whole, worst 10 s | page p99, worst 10 s | stolen CPU-s | load, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--shape stars` | 84.5 | 113.5 | 10.6, 21.1 | **1.99**, **1.87**, **3.25** | **38.4** | 73 | 110 |
+| `--shape social` | 140.8 | 186.7 | 9.7, 18.4 | **1.91**, **2.01**, **17.7** | **55.6** | 5 | 101 |
+| `--starve all` | 59.1 | 107.3 | 44.3, 46.8 | 1.06, 1.04, 1.13 | 9.9 | 4 | 97 |
+| `--listeners 10000` | [`bench` failed](#ten-thousand-watchers) | | | | | 3 | |
+
+- **Both shapes miss the page p99, which they met with 0.9.0** (19.6 and 13.1 ms, in moves of 102 and 212 s). One run each cannot say how often.
+- With `stars`, acknowledgements stayed at 10 to 15 ms for 42 s, and then rose to 17 to 48. With `social`, they reached 267 ms about 70 s into the move, and 173 during the third copy, on a quiet host. Both write more than `standard`, so the disk's slow spell is my guess. These runs did not count its stalls.
+- The heavy senders of `stars` were never refused. The import fell up to 29 s behind.
+- With `social`, the list nodes had room for only 1.13 copies of a shard.
+- Beside starved machines the move took half as long as with 0.11.0. Its ack ratio says little, since a starved log leader sets both figures. There was no run with `--starve none` beside it, so the floor of 15% is still not shown.
+- No log leader left its disk as [stalling](../a-stalling-log-disk.md) in any of the three.
+- The time left was too high by up to 2.7 times with `social`, and 2.0 beside starved machines. The model has not been changed.
+
+The recorded trace did not fit into the time, and `--no-throttle` ran only in [the trials](#trials).
+
+<!--WATCH-->
+## The third copy's rate
+
+The guess was that 55% in place of 70% would bring the ratio until the third copy under 1.25. **The gain was too small to measure, so the rate stays.**
+
+These moves of da425fc3 shared one history, with a baseline of 12 s and no final check. All but the first followed a rollback, with new row processes. That commit has the switches and scripts, and main keeps it only in its history.
+
+| rate | move, s | whole, s | baseline's ack p99, ms | ack ratio: move, whole | a second's ack p99 in the third copy: median, mean | stolen CPU-s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50%, on a busy host | 72.9 | 103.1 | 11.8 | 1.43, 1.51 | 18.0, 17.8 | 266 |
+| 70% | 54.7 | 74.1 | 9.5 | 1.12, 1.17 | 11.6, 11.5 | 4 |
+| 50% | 49.0 | 75.8 | 9.0 | 1.15, 1.21 | 11.3, 11.6 | 1 |
+| 70% | 56.1 | 76.0 | 9.1 | 1.31, 1.34 | 11.9, 12.7 | 2 |
+| 40% | 51.9 | 82.7 | 9.0 | 1.36, 1.33 | 10.7, 11.3 | 18 |
+
+- At 50% the third copy takes 7 s longer, and is about 0.5 ms gentler. At 40% it takes 11 s longer, and is about 1 ms gentler. The ratio until the cutover, which the rate cannot touch, differs by more than that from run to run, and decided each result.
+- **The third copy costs about 120 CPU-s at any rate,** and only a tenth of that or less runs on idle threads. The row nodes' background threads take 25 to 29, their compilers 25 to 28, their network and other threads 31 to 35, and the list nodes' digests 16 to 17. Some of that is the cost of serving from the row store.
+- The compilers' share is the same at each rate, so less work is more promising than a slower copy.
+
+An earlier series of six such runs is nearly all lost, since its script printed more than was kept. Its host was very busy: the first run did not end in seven minutes, and the second took 105 and 140 s at 50%, with 1,217 CPU-s stolen.
+
+## After the even load
 
 Release 0.9.3 (6846099f) and fa9bc75e took turns, with the same generator and `--seed 120417 --baseline-s 25 --after-s 5 --keep-list`. Each run had a new cluster and the final check, and no call failed.
 The candidate has all of 0.12.0's changes until then, so this is not the gain of one entry.
@@ -18,7 +61,7 @@ The candidate has all of 0.12.0's changes until then, so this is not the gain of
 | new, `--shape app` | 57.6 | 80.2 | 9.6, 12.3 | **1.28**, **1.47**, 1.83 | 20.6 | 18 | 82 |
 
 - The second run missed its ratio by seven seconds near the end of its builds, one of them at 60 ms. That is where the disk's slow spell usually comes.
-- **The third copy is now the worst stage,** at 12 to 19 ms a second in three runs of four. Its rate of 70% is probably too high. `whole_s` has 5 s to spare in the worst run, so 55% should be tried.
+- **The third copy is now the worst stage,** at 12 to 19 ms a second in three runs of four. Its rate of 70% is probably too high. `whole_s` has 5 s to spare in the worst run, so 55% should be tried. [That gained little](#the-third-copys-rate).
 - The seconds in which the copies turn live no longer stand out.
 - **The time left is now too high in the first half** of a move here, by up to 1.8 times, and right within 5 s in the last three tenths. The old rates were too low by about as much. The model counts six row nodes on the machine where four build, which should be mended next.
 
@@ -26,8 +69,6 @@ The candidate has all of 0.12.0's changes until then, so this is not the gain of
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | shown, s | 69 | 52 | 49 | 52 | 42 | 29 | 20 | 10 | 6 |
 | shown progress, at each tenth | 0.06 | 0.14 | 0.22 | 0.30 | 0.37 | 0.46 | 0.56 | 0.70 | 0.84 |
-
-The shapes `stars` and `social` and the recorded trace were not run.
 
 ## Trials
 

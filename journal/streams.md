@@ -32,7 +32,7 @@ A watcher's first answer can show its viewer's own writes ahead of the cut, and 
 
 ## Measured
 
-[The costs of other calls](../docs/call-costs.md#streams-blocks-comments-and-takedowns) has single calls. `bench --listeners N` adds watchers and a reader of the stream to the measured run, but has not been run with this code.
+[The costs of other calls](../docs/call-costs.md#streams-blocks-comments-and-takedowns) has single calls. `bench --listeners N` adds watchers and a reader of the stream to the measured run, and [failed to report its one size so far](runs/box-runs-of-0.12.0.md#ten-thousand-watchers).
 At commit 3336e072, 3,000 watchers at the small scale all ended equal to a fresh read, with a worst page p99 of 32 ms on four shared cores and no run without them to compare.
 
 ## Wrong guesses

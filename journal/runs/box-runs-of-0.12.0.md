@@ -2,7 +2,29 @@
 
 The first sections have the last runs before the release. From "After the even load" on, they are the earlier runs behind [even-load](../even-load.md). Each series had one 32-core AMD EPYC virtual machine to itself. None had a wrong answer.
 
-<!--FINAL-->
+## The result
+
+Release 0.9.3 (6846099f), 0a1cea23 and the first version (9171f172) took turns in this order, with `--seed 771207 --baseline-s 25 --after-s 5 --keep-list`. Each run had a new cluster and the final check, and no read failed and no write was refused.
+Today's generator drove 0.9.3, through `--launcher`. The first version ran under its own `bench`. Between 0a1cea23 and this record, the product changed only in its watchers of counters.
+
+| code | move, s | whole, s | ack p99, ms: baseline, move | ack ratio: move, whole, worst 10 s | page p50, and p99 in the worst 10 s | stolen CPU-s | load, s | the whole run's CPU-s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.9.3 | 85.0 | 85.0 | 10.2, 32.4 | 3.18, 3.18, 4.13 | 1.8, 12.5 | 56 | 72 | 5,400 |
+| new | 51.0 | 75.2 | 9.3, 10.8 | 1.15, **1.36**, 1.62 | 2.0, 10.3 | 4 | 74 | 5,430 |
+| first | 49.5 | 49.5 | 14.3, 28.9 | 2.02 | 3.1, 69.6 | 3 | 99 | 3,560 |
+| 0.9.3 | 80.2 | 80.2 | 10.2, 29.4 | 2.89, 2.89, 3.80 | 1.7, 9.0 | 11 | 57 | 4,690 |
+| new | 47.3 | 70.2 | 8.9, 10.6 | 1.19, **1.33**, 1.94 | 1.9, 12.4 | 2 | 71 | 5,040 |
+| first | 54.8 | 54.8 | 14.5, 83.5 | 5.77 | 3.1, 403 | 14 | 113 | 3,590 |
+| 0.9.3 | 76.6 | 76.6 | 9.9, 32.6 | 3.31, 3.31, 49.7 | 1.7, 10.4 | 3 | 63 | 4,630 |
+| new | 49.6 | 67.7 | 9.2, 11.3 | 1.23, 1.22, 1.43 | 1.9, 9.3 | 3 | 78 | 5,270 |
+| first | 49.3 | 49.3 | 14.3, 93.2 | 6.50 | 2.9, 41.7 | 2 | 104 | 3,490 |
+
+- All three new runs meet the floors until the cutover, and two miss the ack ratio until the third copy. The move's pace is the same as in [the series before](#after-the-even-load), which had a run of 1.38, so take that as luck with the disk and not as a gain.
+- **The first version is better in two ways.** It has all copies verified after 49 to 55 s, where today's code needs 68 to 75, and its whole run takes a third less CPU. It builds all copies at once, and pays for that in pages and writes that miss their floors in every run.
+  Its feeds' entries did not yet [stand alone](../standalone-entries.md), so it writes far less, and it has no spare list copies and no hot sets to keep. The CPU includes each version's own generator, and I did not divide it up.
+- **0.9.3 loads the history sooner,** in 57 to 72 s against 71 to 78, and its median page is 0.2 ms quicker.
+- The time left was again too high in the first half of the move, and at worst 2.2 times. It was right within 2 s in the last two tenths.
+
 ## The other workloads
 
 These ran once each on 8e86c7cc, with `--seed 771206 --baseline-s 25 --after-s 5 --keep-list`, a new cluster and the final check. The first three had no failed call.
@@ -24,7 +46,15 @@ These ran once each on 8e86c7cc, with `--seed 771206 --baseline-s 25 --after-s 5
 
 The recorded trace did not fit into the time, and `--no-throttle` ran only in [the trials](#trials).
 
-<!--WATCH-->
+### Ten thousand watchers
+
+**`bench --listeners 10000` gave no result, in two runs of two,** because the benchmark itself threw an exception at the end. I kept the message only of the second, on 0a1cea23 with a baseline of 10 s.
+
+`Listeners.finish` closes every watcher's channel, and Netty answered "channel not registered to an event loop". So at least one watcher never had a socket. The process's limit on open files is my guess, and I did not confirm it. The benchmark does not look at whether a watcher could connect.
+
+That line comes after the two checks. So in the second run both streams had given as many events as were saved, and each open watcher had the same counters as a fresh read. **How many were open is not known,** and the final check of the feeds did not run.
+Every copy was verified after 66 s. The last progress lines had a page p99 of 9 ms, an ack p99 of 12 and no wrong answer.
+
 ## The third copy's rate
 
 The guess was that 55% in place of 70% would bring the ratio until the third copy under 1.25. **The gain was too small to measure, so the rate stays.**

@@ -70,7 +70,7 @@ These moves of da425fc3 shared one history, with a baseline of 12 s and no final
 | 40% | 51.9 | 82.7 | 9.0 | 1.36, 1.33 | 10.7, 11.3 | 18 |
 
 - At 50% the third copy takes 7 s longer, and is about 0.5 ms gentler. At 40% it takes 11 s longer, and is about 1 ms gentler. The ratio until the cutover, which the rate cannot touch, differs by more than that from run to run, and decided each result.
-- **The third copy costs about 120 CPU-s at any rate,** and only a tenth of that or less runs on idle threads. The row nodes' background threads take 25 to 29, their compilers 25 to 28, their network and other threads 31 to 35, and the list nodes' digests 16 to 17. Some of that is the cost of serving from the row store.
+- **The third copy costs about 120 CPU-s at any rate,** and only about a tenth of that runs on idle threads. The row nodes' background threads take 25 to 29, their compilers 25 to 28, their network and other threads 31 to 35, and the list nodes' digests 16 to 17. Some of that is the cost of serving from the row store.
 - The compilers' share is the same at each rate, so less work is more promising than a slower copy.
 
 An earlier series of six such runs is nearly all lost, since its script printed more than was kept. Its host was very busy: the first run did not end in seven minutes, and the second took 105 and 140 s at 50%, with 1,217 CPU-s stolen.

@@ -44,7 +44,9 @@ I ran the first seven minutes of CI once more, with the host taking up to 21% at
 | the simulation, with that mended | f5f05675 | None of 1,162 failed, in 7 minutes. Five are expected failures |
 | the modules, from a fresh clone | f5f05675 | All passed, in 10 minutes |
 | the 62 fault scripts beside them, on a quiet host | f5f05675 | **61 passed, and the control outage failed,** in 15 minutes |
-SYSTEM
+| the system tests | f5f05675 | **No result.** The host took about two thirds of the cores, and I ended the run after 15 minutes. The two classes that had finished passed |
+| seven classes of them, about the clients, streams and pages of the manual | 2d4a8b5e | All 20 tests passed |
+| the short `chaos` run, on that busy host | 2d4a8b5e | It passed, with 10,778 answers checked |
 
 No product code changed after f5f05675.
 

@@ -64,7 +64,7 @@ I also let the slow start hold the backlog while one shard stood still and the o
 
 ## What is left
 
-- **The script still fails at times,** with a read of 2 s and no failed one. [The runs of CI](../runs/ci-of-0.12.0.md#the-control-outage-is-still-open) have what is known.
+- **The script still fails at times,** once with 69 failed reads of 100, so the fix is incomplete. [The runs of CI](../runs/ci-of-0.12.0.md#the-control-outage-is-still-open) have what is known.
 - A part is at least a 256th of its cut. After an hour's outage at this rate that is 42,000 posts, as after so long a partition.
 - The first cut after a restart of control still holds two seconds of writes, whole.
 - A store that stalls for over 3 s fails reads for that long, whatever it was given. It no longer gets a flood afterwards.

@@ -57,6 +57,16 @@ I then ran a copy that printed each slow read, twice, while the host happened to
 So the cold stores took the backlog too slowly for [the rule that a catch-up must gain](../catching-up.md), which allows 9 s before it begins to count. That fits the time of the failure, but I have no trace of that run.
 The slow start and that rule pull against each other, and I had no time left to settle it safely.
 
+I then ran the script itself on four cores each, side by side.
+
+| the host took | 0.12.0 | 0.9.3 |
+| --- | --- | --- |
+| 18% | **69 failed reads of 100, then 3,** and one pass | It did not start, since I gave a wrong path |
+| 11% | three passes, with 0.2 s at most | three passes, with 0.1 s |
+
+The 69 reads timed out at the stores, as before the fix, so the rule above is not the whole cause. Three further runs with 30% of the cores taken on purpose met my time limit, and gave no result.
+Release 0.9.3 has not run on a host as busy as those of the failures, so **a regression since then is not ruled out.**
+
 ### Two scripts left the list
 
 | script | why it is not steady | what guards its first bug in CI |

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>feedshift</groupId>
   <artifactId>feedshift</artifactId>
-  <version>0.12.0</version>
+  <version>0.13.0</version>
   <packaging>pom</packaging>
   <name>Feedshift</name>
 

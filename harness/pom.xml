@@ -4,7 +4,7 @@
   <parent>
     <groupId>feedshift</groupId>
     <artifactId>feedshift</artifactId>
-    <version>0.12.0</version>
+    <version>0.13.0</version>
   </parent>
   <artifactId>feedshift-harness</artifactId>
   <description>Load generator, reference model and history checker</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>feedshift</groupId>
     <artifactId>feedshift</artifactId>
-    <version>0.12.0</version>
+    <version>0.13.0</version>
   </parent>
   <artifactId>feedshift-liststore</artifactId>
   <description>The in-memory list store</description>

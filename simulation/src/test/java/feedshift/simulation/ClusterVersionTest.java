@@ -103,7 +103,7 @@ class ClusterVersionTest {
     assertThat(status(WEST).path("detail").asString()).endsWith("runs on " + cluster.name(node));
     assertThat(List.of(status(EAST).path("recorded"), status(EAST).path("detail")))
         .map(JsonNode::asString)
-        .containsExactly("0.9.3", "version 0.12.0 waits until it runs on all nodes of the west");
+        .containsExactly("0.9.3", "version 0.13.0 waits until it runs on all nodes of the west");
   }
 
   private void assertRecordedSoon() {

@@ -34,7 +34,7 @@ class UpgradeIT {
   @TempDir Path dir;
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"0.9.3, 6846099f", "0.11.0, e0206a83"})
+  @CsvSource({"0.9.3, 6846099f", "0.11.0, e0206a83", "0.12.0, 4d89764b"})
   void aRecentReleaseIsUpgradedNodeByNodeUnderTraffic(String release, String commit)
       throws IOException, GeneralSecurityException {
     try (Deployment cluster = new Deployment(dir, install(commit))) {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 record FolderLabel(String cluster, String shape, int node, String name) {
   private static final Logger LOG = LoggerFactory.getLogger(FolderLabel.class);
-  private static final int VERSION = 10;
+  private static final int VERSION = 11;
   private static final String FILE = "label";
 
   /** Whether no node has started on the folder yet. */

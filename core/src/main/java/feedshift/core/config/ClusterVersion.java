@@ -18,12 +18,14 @@ public enum ClusterVersion {
 
   V0_11_0(4, "0.11.0"),
 
-  V0_12_0(5, "0.12.0");
+  V0_12_0(5, "0.12.0"),
+
+  V0_13_0(6, "0.13.0");
 
   public static final ClusterVersion OLDEST = V0_9_3;
 
   /** The version of this release. */
-  public static final ClusterVersion NEWEST = V0_12_0;
+  public static final ClusterVersion NEWEST = V0_13_0;
 
   private final int number;
   private final String release;

@@ -19,10 +19,11 @@ QUIET_SECONDS = 17  # longer than the gap between a watcher's comment lines
 
 def body(bin, control):
     with Deployed(bin, side("east"), *FLAGS, heap=300) as c, shipped_proxy(c, "haproxy" if control else "nginx") as url:
+        position = c.get(url, "/v1/stream?after=now", token=c.token(admin=True))[1]["position"]
         began = time.monotonic()
 
         def wait_for_event():
-            status, page, _ = c.get(url, "/v1/stream?after=now&wait=30", token=c.token(admin=True), conn=c.connect(url, timeout=40))
+            status, page, _ = c.get(url, "/v1/stream?wait=30&after=" + position, token=c.token(admin=True), conn=c.connect(url, timeout=40))
             return status == 200 and len(page["events"]) == 1, "the stream's call got %d after %.0f s" % (status, time.monotonic() - began)
 
         def wait_for_change():

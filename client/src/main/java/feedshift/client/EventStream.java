@@ -14,7 +14,7 @@ public final class EventStream {
   /** The position before the first event. */
   public static final String START = "start";
 
-  /** The position after all events that are visible now. */
+  /** The position after all events that are visible now. Its page is empty, and comes at once. */
   public static final String NOW = "now";
 
   /**

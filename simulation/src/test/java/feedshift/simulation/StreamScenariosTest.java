@@ -56,8 +56,11 @@ class StreamScenariosTest {
   void aWaitEndsWithTheFirstEventThatMatches() {
     app.save(EAST, app.review(AUTHOR, 1, "before"));
     settle();
+    position = "now";
+    readPage(EAST, "");
     List<Http.Reply> replies = new ArrayList<>();
-    cluster.send(app.gateway(EAST), call("after=now&types=review&wait=7"), replies::add);
+    cluster.send(
+        app.gateway(EAST), call("after=" + position + "&types=review&wait=7"), replies::add);
     app.save(EAST, app.like(CROWD, 1, AUTHOR, 1));
     settle();
     assertThat(replies).isEmpty();
@@ -66,6 +69,21 @@ class StreamScenariosTest {
     world.runFor(Duration.ofSeconds(1));
     assertThat(ids(replies.getFirst().json().get("events").valueStream().toList()))
         .containsExactly(2L);
+  }
+
+  @Test
+  void nowGivesItsPositionAtOnceWhateverTheWait() {
+    app.save(EAST, app.like(CROWD, 1, AUTHOR, 1));
+    settle();
+    List<Http.Reply> replies = new ArrayList<>();
+    cluster.send(app.gateway(EAST), call("after=now&wait=30"), replies::add);
+    world.runFor(Duration.ofMillis(200));
+    assertThat(replies).hasSize(1);
+
+    position = replies.getFirst().json().get("position").asString();
+    app.save(EAST, app.like(CROWD, 2, AUTHOR, 1));
+    settle();
+    assertThat(ids(readToEnd(WEST, ""))).containsExactly(2L);
   }
 
   @Test

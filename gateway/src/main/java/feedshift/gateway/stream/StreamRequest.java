@@ -25,11 +25,13 @@ record StreamRequest(String after, Filter filter, int limit, Duration patience) 
     if (after.isEmpty()) {
       throw Problem.invalid("after", "must be start, now or the position of an earlier answer");
     }
+    long waitSeconds = parameters.integer("wait", 0, MOST_WAIT_SECONDS, 0);
+    // Clients and proxies repeat a call that fails, and a later "now" would skip the wait's events.
     return new StreamRequest(
         after,
         filter(parameters),
         (int) parameters.integer("limit", 1, MOST_EVENTS, DEFAULT_LIMIT),
-        Duration.ofSeconds(parameters.integer("wait", 0, MOST_WAIT_SECONDS, 0)));
+        Duration.ofSeconds(after.equals(NOW) ? 0 : waitSeconds));
   }
 
   private static Filter filter(Parameters parameters) {

@@ -8,11 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Role;
-import feedshift.gateway.Gateway;
-import feedshift.gateway.GatewayParts;
-import feedshift.gateway.http.Request;
 import feedshift.gateway.http.Response;
-import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,8 +30,7 @@ class WatcherScenariosTest {
   private final SimWorld world = new SimWorld(1);
   private final Cluster cluster = new Cluster(world, Shape.plain(4 << 20), new Diary(world));
   private final App app = new App(cluster);
-  private Loop loop;
-  private Gateway gateway;
+  private BareGateway gateway;
 
   /** One client's open answer. */
   private final class Client {
@@ -47,14 +42,13 @@ class WatcherScenariosTest {
 
     Client(String query) {
       var headers = Map.of("authorization", "Bearer app", "accept", "text/event-stream");
-      Request request = new Request("GET", "/v1/counters?" + query, headers::get, new byte[0], "");
-      loop.execute(() ->
-          gateway.handle(
-              request,
-              answer -> {
-                response = answer;
-                pull();
-              }));
+      gateway.get(
+          "/v1/counters?" + query,
+          headers,
+          answer -> {
+            response = answer;
+            pull();
+          });
     }
 
     void pull() {
@@ -72,7 +66,7 @@ class WatcherScenariosTest {
         heartbeats++;
       }
       if (!hasEnded) {
-        loop.execute(this::pull);
+        gateway.loop.execute(this::pull);
       }
     }
 
@@ -83,19 +77,7 @@ class WatcherScenariosTest {
 
   @BeforeEach
   void takeOverAGateway() {
-    int number = cluster.nodes(EAST, Role.GATEWAY)[0];
-    cluster.awaitReady(Duration.ofSeconds(30));
-    cluster.kill(number);
-    world.boot(
-        number,
-        host -> {
-          loop = host.newLoop("gateway");
-          GatewayParts parts = GatewayParts.start(host, loop, cluster.layout);
-
-          gateway = new Gateway(parts, loop, parts.newReadLoop(loop));
-          Http.serve(host, loop, gateway);
-        });
-    world.runFor(Duration.ofSeconds(3));
+    gateway = new BareGateway(cluster, cluster.nodes(EAST, Role.GATEWAY)[0]);
   }
 
   @Test
@@ -186,7 +168,7 @@ class WatcherScenariosTest {
     assertThat(other.likes()).containsExactly(0L, 1L, 2L, 3L);
 
     stalled.reads = true;
-    loop.execute(stalled::pull);
+    gateway.loop.execute(stalled::pull);
     world.runFor(SECOND);
     assertThat(stalled.likes()).containsExactly(0L, 3L);
   }
@@ -220,7 +202,7 @@ class WatcherScenariosTest {
     clients.stream()
         .filter(client -> client.response.status() == 200)
         .findFirst()
-        .ifPresent(open -> loop.execute(open.response.stream()::close));
+        .ifPresent(open -> gateway.loop.execute(open.response.stream()::close));
     world.runFor(SECOND);
     Client next = new Client("users=" + many);
     world.runFor(SECOND);

@@ -1,9 +1,6 @@
 package feedshift.gateway.export;
 
 import feedshift.core.api.Cut;
-import feedshift.core.api.DcState;
-import feedshift.core.api.LogApi;
-import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Layout;
 import feedshift.core.event.ExportStamp;
 import feedshift.gateway.http.Problem;
@@ -17,10 +14,9 @@ import feedshift.gateway.query.Parameters;
 import feedshift.gateway.read.ReadContext;
 import feedshift.gateway.routing.LogPoll;
 import feedshift.gateway.token.ExportPosition;
-import feedshift.runtime.Bytes;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +38,7 @@ public final class Export implements VisibleCuts.Reader {
   private final GatewayNode node;
   private final Layout layout;
   private final Exchange exchange;
+  private final BooleanSupplier hasToken;
   private final @Nullable ExportPosition since;
   private final boolean isLocal;
   private final long startMillis;
@@ -52,9 +49,12 @@ public final class Export implements VisibleCuts.Reader {
 
   private boolean waitsForCut;
 
-  public Export(ReadContext reads, Exchange exchange, Parameters parameters) {
+  /** {@code hasToken} is asked on the exchange's loop, for as long as the export lasts. */
+  public Export(
+      ReadContext reads, Exchange exchange, Parameters parameters, BooleanSupplier hasToken) {
     this.reads = reads;
     this.exchange = exchange;
+    this.hasToken = hasToken;
     node = reads.node;
     layout = node.layout();
     startMillis = node.host().wallMillis();
@@ -130,26 +130,12 @@ public final class Export implements VisibleCuts.Reader {
   }
 
   private void withChecksum(long[] positions, LongConsumer next) {
-    long[] checksums = new long[layout.partitions()];
-    LogPoll poll = new LogPoll(layout, reads.loop);
-    for (int number = 0; number < checksums.length; number++) {
-      int partition = number;
-      poll.add(
-          node.dc(),
-          partition,
-          LogApi.CHECKSUMS,
-          new LogApi.ChecksumsQuery(partition, Place.of(positions, partition)),
-          answer -> checksums[partition] = Bytes.mix(answer.east(), answer.west()));
-    }
-    poll.run(
-        () -> next.accept(Arrays.stream(checksums).reduce(timesRefilled(), Bytes::mix)),
+    LogChecksum.ask(
+        node,
+        reads.loop,
+        positions,
+        next,
         silent -> exchange.fail(new Problem(503, silent + " did not answer")));
-  }
-
-  /** A refilled log counts the other one of two twins, so earlier positions do not fit it. */
-  private long timesRefilled() {
-    DcState state = node.dcState();
-    return state == null ? 0 : state.refills().stream().filter(r -> r.dc() == node.dc()).count();
   }
 
   private void answer(Cut cut, long checksum) {
@@ -159,9 +145,10 @@ public final class Export implements VisibleCuts.Reader {
         since == null ? ExportStamp.FROM_THE_START : ExportStamp.fingerprint(since.encode());
     ExportLines lines = new ExportLines(new ExportStamp.Start(follows, position, startMillis));
     exchange.session().saw(cut);
+    ExportStream body =
+        new ExportStream(node, exchange.loop(), from, cut, checksum, lines, hasToken);
     Response response =
-        Response.streamed(
-                "application/x-ndjson", new ExportStream(node, exchange.loop(), from, cut, lines))
+        Response.streamed("application/x-ndjson", body)
             .with("Feedshift-Cut", Long.toString(cut.number()))
             .with("Feedshift-Position", position);
     long heldBack = node.heldBackBy(cut);

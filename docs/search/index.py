@@ -21,6 +21,11 @@ from typing import Any
 # One call reads up to 200 posts.
 PAGE = 200
 
+TYPES = "review,photo,checkin,edit,delete,hide,unhide"
+
+# Raise it when you change what is indexed. A stored position has passed over the types that were not asked for.
+VERSION = 1
+
 SCHEMA = """
 PRAGMA journal_mode = WAL;
 CREATE TABLE IF NOT EXISTS progress (one INTEGER PRIMARY KEY, position TEXT NOT NULL);
@@ -60,7 +65,7 @@ def post_of(event: dict[str, Any]) -> str:
 
 def index_next_page(db: sqlite3.Connection) -> None:
     (position,) = db.execute("SELECT position FROM progress").fetchone() or ("start",)
-    page, session = get("/v1/stream", after=position, types="review,photo,checkin,edit,delete", limit=PAGE, wait=30)
+    page, session = get("/v1/stream", after=position, types=TYPES, limit=PAGE, wait=30)
     # An edit can come before its post, or lose to another edit. Reading each changed post leaves all that to Feedshift.
     changed = {post_of(event) for event in page["events"]}
     entries = get("/v1/posts", session, ids=",".join(changed))[0]["posts"] if changed else {}
@@ -69,18 +74,24 @@ def index_next_page(db: sqlite3.Connection) -> None:
             db.execute("INSERT OR IGNORE INTO posts (post) VALUES (?)", (post,))
             (number,) = db.execute("SELECT number FROM posts WHERE post = ?", (post,)).fetchone()
             db.execute("DELETE FROM texts WHERE rowid = ?", (number,))
-            if entry and "text" in entry:
+            if entry and entry["type"] != "comment" and "text" in entry:
                 db.execute("INSERT INTO texts (rowid, text) VALUES (?, ?)", (number, entry["text"]))
         db.execute("REPLACE INTO progress VALUES (1, ?)", (page["position"],))
 
 
+def start_over(db: sqlite3.Connection) -> None:
+    db.executescript(f"BEGIN; DELETE FROM texts; DELETE FROM posts; DELETE FROM progress; PRAGMA user_version = {VERSION}; COMMIT;")
+
+
 def follow(db: sqlite3.Connection) -> None:
+    if db.execute("PRAGMA user_version").fetchone() != (VERSION,):
+        start_over(db)
     while True:
         try:
             index_next_page(db)
         except LostEventsError:
             print("The cluster has lost events, so the index is built again", file=sys.stderr)
-            db.executescript("BEGIN; DELETE FROM texts; DELETE FROM posts; DELETE FROM progress; COMMIT;")
+            start_over(db)
 
 
 def find(db: sqlite3.Connection, words: list[str]) -> None:

@@ -41,6 +41,35 @@ class SearchIndexIT {
       }
     }
 
+    followUntilRight();
+  }
+
+  @Test
+  void itFollowsTakedownsAndTheirEndAndLeavesCommentsOut() throws Exception {
+    long author = Events.newId();
+    ObjectNode shownFirst = Events.review(author, word);
+    ObjectNode hiddenFirst = Events.review(author, word);
+    cluster
+        .west()
+        .save(List.of(shownFirst, hiddenFirst, Events.about(hiddenFirst, "hide", author)));
+    expected.add(author + ":" + Events.id(shownFirst));
+    followUntilRight();
+
+    ObjectNode comment = Events.about(hiddenFirst, "comment", author).put("text", "plain");
+    cluster
+        .west()
+        .save(
+            List.of(
+                comment,
+                Events.about(comment, "edit", author).put("text", word),
+                Events.about(shownFirst, "hide", author),
+                Events.about(hiddenFirst, "unhide", author)));
+    expected.clear();
+    expected.add(author + ":" + Events.id(hiddenFirst));
+    followUntilRight();
+  }
+
+  private void followUntilRight() throws Exception {
     Process indexer = follow(cluster.west());
     try {
       while (!found().equals(expected)) {

@@ -1,3 +1,4 @@
+import type { Line } from "./encoding.js";
 import { FeedshiftError, RefusedError } from "./errors.js";
 import type { Receipt } from "./types.js";
 
@@ -54,11 +55,15 @@ export class Answer {
     return json;
   }
 
-  /** The outcome of a write, or its refusal thrown. Positions count from `first`. */
-  receipt(first: number): Receipt {
+  /** The outcome of a write of these lines, or its refusal thrown. Positions count from `first`. */
+  receipt(lines: readonly Line[], first: number): Receipt {
     const counted = (positions: readonly number[]) => positions.map((place) => first + place);
     if (this.status !== 200 && this.status !== 409) {
-      const refusal = this.refusal();
+      let refusal = this.refusal();
+      const blamesType = this.status === 400 && refusal.field === "type";
+      if (blamesType && lines[refusal.positions[0] ?? -1]?.hasValidType) {
+        refusal = refusal.ofOlderGateway();
+      }
       // A 413 is final only for a request of one event.
       throw refusal.at(counted(this.status === 413 ? [0] : refusal.positions));
     }

@@ -85,7 +85,7 @@ export class Batcher {
       }
       const saved = batch.slice(0, sent);
       concerned = saved;
-      for (const position of answer.receipt(0).conflicts) {
+      for (const position of answer.receipt(saved, 0).conflicts) {
         saved[position]?.reject(conflict());
       }
       const tokens = this.chains.saved(answer.headers, new Set(saved.map(({ actor }) => actor)));

@@ -4,11 +4,32 @@ import type { Event, Id, PostId } from "./types.js";
 export interface Line {
   actor: string;
   millis: number;
+  hasValidType: boolean;
   bytes: Uint8Array<ArrayBuffer>;
 }
 
 const UTF8 = new TextEncoder();
 const ID_FIELDS = new Set(["id", "actor", "author", "restaurant", "user", "by"]);
+
+/** The compiler keeps this complete. */
+const TYPES: Record<Event["type"], true> = {
+  review: true,
+  photo: true,
+  checkin: true,
+  like: true,
+  unlike: true,
+  delete: true,
+  edit: true,
+  comment: true,
+  hide: true,
+  unhide: true,
+  follow: true,
+  unfollow: true,
+  mute: true,
+  unmute: true,
+  block: true,
+  unblock: true,
+};
 
 /** An id's one spelling. It throws for a number that may have lost digits, and so be another's. */
 export function digits(id: Id, name = "an id"): string {
@@ -40,7 +61,9 @@ export function lineOf(event: Event): Line {
     return ID_FIELDS.has(name) ? digits(value, name) : value;
   });
   const millis = new Date(event.time).getTime() || 0;
-  return { actor: digits(event.actor, "actor"), millis, bytes: UTF8.encode(`${json}\n`) };
+  const bytes = UTF8.encode(`${json}\n`);
+  const hasValidType = TYPES[event.type] === true;
+  return { actor: digits(event.actor, "actor"), millis, hasValidType, bytes };
 }
 
 /** A path with those of the parameters that have a value. */

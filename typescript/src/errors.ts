@@ -29,6 +29,12 @@ export class RefusedError extends FeedshiftError {
     return new RefusedError(this.status, this.message, this.field, [], `${token} ${history}`);
   }
 
+  /** For an event whose type is valid, although the gateway has refused it. */
+  ofOlderGateway(): RefusedError {
+    const detail = `${this.message}, since this gateway runs an older release: finish the upgrade`;
+    return new RefusedError(501, detail, this.field, this.positions);
+  }
+
   /** The same refusal for other positions, since a gateway counts within its own request. */
   at(positions: readonly number[]): RefusedError {
     const detail = this.message.replace(/^event \d+/, `event ${positions[0]}`);

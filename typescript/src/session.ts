@@ -100,7 +100,7 @@ export class Session {
         const { answer, sent, savedEarlier } = await this.transport.writeFirst(rest, header);
         this.keepToken(answer);
         this.refused.origins.note(this.state, origin);
-        const receipt = answer.receipt(first);
+        const receipt = answer.receipt(rest, first);
         // What a refused attempt saved comes back as duplicates, in this request or a later one.
         uncounted += savedEarlier;
         const ownRepeats = Math.min(uncounted, receipt.duplicates);

@@ -32,6 +32,13 @@ test("an invalid or conflicting event fails only its own promise", async () => {
   );
 });
 
+test("a valid type that an older gateway refuses waits for the upgrade", async () => {
+  const { client } = scripted(() => ({ status: 400, json: { position: 0, field: "type" } }));
+  const batcher = client.batcher();
+  await assert.rejects(batcher.add({ ...follow(1), type: "mute" }), { status: 501 });
+  await assert.rejects(batcher.add({ ...follow(1), type: "mtue" }), { status: 400 });
+});
+
 test("an answer that lacks the chains gives no token", async () => {
   const batcher = scripted().client.batcher();
   assert.equal(text(await batcher.add(follow(1))), "after-1");

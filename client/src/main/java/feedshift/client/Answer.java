@@ -54,6 +54,9 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
   Receipt receipt(int first) {
     if (status != 200 && status != 409) {
       RefusedException refusal = refusal();
+      if (status == 400 && refusal.field().equals("type")) {
+        refusal = refusal.ofOlderGateway();
+      }
       // A 413 is final only for a request of one event.
       int position = status == 413 ? 0 : refusal.position();
       throw position < 0 ? refusal : refusal.at(first + position);

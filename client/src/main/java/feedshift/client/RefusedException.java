@@ -57,6 +57,12 @@ public final class RefusedException extends FeedshiftException {
         status, detail, position, field, distances, refused + " " + history);
   }
 
+  /** This client sends only valid types, so a gateway that refuses one has yet to be upgraded. */
+  RefusedException ofOlderGateway() {
+    String detail = getMessage() + ", since this gateway runs an older release: finish the upgrade";
+    return new RefusedException(501, detail, position, field, distances);
+  }
+
   /** Every event that is known to have this fault. A gateway before 0.6.1 names only the first. */
   BitSet positions() {
     BitSet all = new BitSet();

@@ -207,6 +207,17 @@ class RetryTest {
   }
 
   @Test
+  void aTypeThatAnOlderGatewayRefusesWaitsForTheUpgrade() throws IOException {
+    try (var gateway = new ScriptedGateway(400)) {
+      gateway.problems.add("{\"position\":0,\"field\":\"type\"}");
+      Event comment = Event.of(1, 1, Instant.EPOCH).comment(new PostId(2, 3), "Agreed");
+      assertThatThrownBy(() -> client(gateway).build().session().save(comment))
+          .isInstanceOfSatisfying(
+              RefusedException.class, refusal -> assertThat(refusal.status()).isEqualTo(501));
+    }
+  }
+
+  @Test
   void whatARefusedAttemptSavedIsNoDuplicateEvenIfRequestsThenShrink() throws IOException {
     try (var gateway = new ScriptedGateway(429, 413, 409, 409)) {
       String repeats = "{\"saved\":0,\"duplicates\":2,\"conflicts\":[0]}";

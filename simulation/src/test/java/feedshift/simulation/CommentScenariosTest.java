@@ -146,6 +146,16 @@ class CommentScenariosTest {
       Http.Reply refusal = app.answer(EAST, App.write(List.of(app.review(READER, 1, "c"), event)));
       assertThat(refusal.text()).contains("501", "0.12.0");
     }
+    List<String> mixed =
+        App.each(
+            0,
+            9,
+            user ->
+                user % 3 == 1
+                    ? app.comment(user, 7, AUTHOR, 1, "d")
+                    : app.like(user, 7, AUTHOR, 1));
+    assertThat(app.answer(EAST, App.write(mixed)).text())
+        .contains("\"position\":1,\"field\":\"type\",\"also\":[4,7]");
     for (String path : List.of(POST + "/comments", POST + "?include=comments")) {
       assertThat(app.get(EAST, path).text()).contains("501", "0.12.0");
     }

@@ -63,6 +63,12 @@ public final class Problem extends RuntimeException {
     return new Problem(status, detail, position, field, line, positions);
   }
 
+  /** The same problem, as one with a field of some events. Their positions must ascend. */
+  public Problem about(String field, int[] positions) {
+    int[] later = Arrays.copyOfRange(positions, 1, positions.length);
+    return new Problem(status, detail, positions[0], field, line, later);
+  }
+
   public Problem withStatus(int other) {
     return new Problem(other, detail, position, field, line, also);
   }

@@ -23,7 +23,7 @@ final class RaftTime implements RaftNodeExecutor, InstantSource {
   private static final int LEADER_SPEED = 5;
 
   /** A longer gap means that this loop stalled, which says nothing about the other members. */
-  private static final long LONGEST_GAP_MILLIS = 150;
+  static final long LONGEST_GAP_MILLIS = 150;
 
   private final Group group;
   private final Consumer<Runnable> runner;

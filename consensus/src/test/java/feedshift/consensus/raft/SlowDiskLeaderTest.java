@@ -24,7 +24,6 @@ class SlowDiskLeaderTest {
   SlowDiskLeaderTest() {
     group.adapter = stolen::on;
     group.form();
-    Arrays.stream(group.members).forEach(member -> member.log.leaveStarvedMachines());
     run(3000, _ -> 1);
   }
 

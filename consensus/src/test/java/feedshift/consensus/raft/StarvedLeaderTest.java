@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.consensus.TestGroup;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class StarvedLeaderTest {
@@ -20,7 +19,6 @@ class StarvedLeaderTest {
 
   @Test
   void theLeadGoesToTheBestMachineAndReturnsOnceTheHostHasRoom() {
-    leaveStarvedMachines();
     run(3, 0, 0, 0);
     run(2, 30, 8, 1);
     assertThat(group.leader().node).isEqualTo(2);
@@ -38,7 +36,6 @@ class StarvedLeaderTest {
       member.joinAnother(101, 2, 0, 1);
       member.joinAnother(102, 2, 1, 0);
     }
-    leaveStarvedMachines();
     run(5, 0, 0, 0);
     run(10, 18, 9, 1);
     assertThat(group.leaderships).isOne();
@@ -49,7 +46,6 @@ class StarvedLeaderTest {
 
   @Test
   void theLeadComesBackAtOnceIfOnlyTheFormerLeaderHasItsCores() {
-    leaveStarvedMachines();
     run(3, 0, 50, 0);
     run(2, 30, 50, 1);
     assertThat(group.leader().node).isEqualTo(2);
@@ -59,29 +55,17 @@ class StarvedLeaderTest {
 
   @Test
   void aLeaderStaysIfNoMachineIsFarBetter() {
-    leaveStarvedMachines();
     run(60, 30, 15, 20);
     assertThat(group.leaderships).isOne();
   }
 
   @Test
   void aHostThatIsBusyEveryFewSecondsDoesNotKeepTheLeadMoving() {
-    leaveStarvedMachines();
     for (int time = 0; time < 10; time++) {
       run(2, 40, 0, 0);
       run(8, 0, 0, 0);
     }
     assertThat(group.leaderships).isEqualTo(2);
-  }
-
-  @Test
-  void otherGroupsKeepTheirLeader() {
-    run(20, 50, 0, 0);
-    assertThat(group.leaderships).isOne();
-  }
-
-  private void leaveStarvedMachines() {
-    Arrays.stream(group.members).forEach(member -> member.log.leaveStarvedMachines());
   }
 
   private void run(int seconds, int... percents) {

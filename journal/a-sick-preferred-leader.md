@@ -21,6 +21,8 @@ The leader counts only the time in which it was awake itself, so a starved leade
 
 Control now also leaves a starved machine or a slow disk. It had been left out since its change of leader is dearer, but [a run at full scale](runs/twice-the-peak.md#a-starved-control-leader-stalled-the-app-round) showed that staying is dearer still. So the switch is gone.
 
+That had a side effect, which I saw only when a script's set-up failed on a busy host. A preferred member stayed away for two minutes after any starving, also where all members share one host. A busy host now counts only against a calmer one.
+
 ## The figures
 
 These are terms with a leader in `SickPreferredLeaderTest`, in simulated time. Two is the least: the sick member's, and its successor's.
@@ -37,5 +39,8 @@ These are terms with a leader in `SickPreferredLeaderTest`, in simulated time. T
 A preferred member that is restarted several times within ten minutes waits longer each time, and up to 160 s. Until then its node leads fewer groups than the others. No message or file changes.
 
 ## What is left
+
+A leader whose pauses stay just under an election's timeout keeps the lead, unless its host reports them as stolen time. With pauses of 380 ms and 2 ms of running, one simulated read of 790 took over a second. With pauses of 100 to 300 ms none did.
+It needs a measure of a node's own pauses that the members can compare, since [stalls that all share](bugs/a-shared-stall-sets-off-hand-overs.md) must move no lead. `SickPreferredLeaderTest` has it as an expected failure.
 
 What control's leader waits for still begins again with each term, such as the 10 s before `abandon` and the trial before a cutover. Terms are now long enough for those, unless leaders keep dying one after another.

@@ -15,4 +15,5 @@ The leader judges its followers by their answers, a member's rest doubles each t
 ## Test
 
 `SickPreferredLeaderTest`, whose cases of pauses and crashes fail without the fix. `StarvedLeaderTest` now runs with no switch turned on, so its case that other groups keep a starved leader is gone.
+`PausingLeaderTest` plays whole clusters. Without the fix, about 150 of its 800 reads fail or are slow, and a few in the other data center lack events of over 3 s ago.
 The script is `starved_control_leader_keeps_getting_the_lead_back`.

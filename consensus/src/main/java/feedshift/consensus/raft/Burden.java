@@ -48,8 +48,11 @@ final class Burden {
     return ofMachine(link) + Math.max(0, crowding);
   }
 
+  /** A busy host counts only against a calmer one, since the members may share it. */
   boolean wasHeavyLatelyAt(Link link) {
-    return link.wasPeerStarvedLately() || hasSlowDisk(link);
+    boolean isNoCalmerHere =
+        group.stolen().wasStarvedLately() && group.stolen().percent() >= link.peerStolenPercent();
+    return (link.wasPeerStarvedLately() && !isNoCalmerHere) || hasSlowDisk(link);
   }
 
   boolean hasSlowDisk(Link link) {

@@ -3,12 +3,14 @@ package feedshift.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.consensus.TestGroup;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The preferred member is half alive, and each change of leader would hold the group up. */
 class SickPreferredLeaderTest {
@@ -31,6 +33,18 @@ class SickPreferredLeaderTest {
     write(7000);
     assertThat(group.leader().node).isEqualTo(PREFERRED);
     group.assertAllAgree();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
+  void oneWhosePausesAreTooShortForAnElectionGivesUpTheLead() {
+    for (int pause = 0; pause < 75; pause++) {
+      world.pause(PREFERRED);
+      write(380);
+      world.resume(PREFERRED);
+      write(20);
+    }
+    KnownIssue.unless(group.leader().node != PREFERRED, "it still leads");
   }
 
   @Test

@@ -68,6 +68,15 @@ class StarvedLeaderTest {
     assertThat(group.leaderships).isEqualTo(2);
   }
 
+  @Test
+  void thePreferredLeaderGetsTheLeadBackOnAHostThatAllShare() {
+    run(5, 30, 30, 30);
+    group.start(0);
+    run(10, 30, 30, 30);
+    assertThat(group.leader().node).isZero();
+    assertThat(group.leaderships).isEqualTo(3);
+  }
+
   private void run(int seconds, int... percents) {
     stolen.setPercents(percents);
     for (int tenth = 0; tenth < 10 * seconds; tenth++) {

@@ -30,6 +30,14 @@ def machines(dc="east", **counts):
     return ["%s%d %s 1 %s" % (k, i + 1, dc, roles[k]) for k, n in counts.items() for i in range(n)]
 
 
+class SmallRig(Rig):
+    """Small heaps start far sooner on busy cores."""
+
+    def plan(self):
+        super().plan()
+        self.edit(lambda f: [n.update(heap_mb=180, **{"cache_mb": 32} if "cache_mb" in n else {}) for n in f["nodes"]])
+
+
 class Gray(Rig):
     def shrink(self):
         self.edit(

@@ -6,13 +6,13 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -34,9 +34,6 @@ final class NodeCache {
    */
   private static final int SLACK_DIVISOR = 8;
 
-  private static final int LAST_RANK = HotTable.LAST_RANK + 1;
-  private static final double LEVEL_PRECISION = 1e-6;
-
   final LongAdder fileReads = new LongAdder();
   final LongAdder coldReads = new LongAdder();
 
@@ -45,8 +42,12 @@ final class NodeCache {
 
   private final LongAdder shortfalls = new LongAdder();
   private final long limit;
-  private final List<CachePart> parts = new ArrayList<>();
+  private final CacheShares shares = new CacheShares();
   private final StampedLock shrinking = new StampedLock();
+  private volatile long takenBytes;
+
+  /** The level that no part holds more than its share of, or NaN if one may. */
+  private double cutTo = Double.NaN;
 
   private NodeCache(Host host) {
     limit = host.cacheBytes();
@@ -59,8 +60,8 @@ final class NodeCache {
         "shortfalls",
         "How often a file was given less than it wanted, or gave some up",
         shortfalls);
-    gauge(host, "bytes", "The cache memory in use", part -> part.taken);
-    gauge(host, "wanted_bytes", "The cache that would hold all hot tables", part -> part.size);
+    gauge(host, "bytes", "The cache memory in use", () -> takenBytes);
+    gauge(host, "wanted_bytes", "The cache that would hold all hot tables", shares::wantedBytes);
   }
 
   static synchronized NodeCache of(Host host) {
@@ -78,20 +79,20 @@ final class NodeCache {
         .register(host.metrics());
   }
 
-  private void gauge(Host host, String name, String help, ToLongFunction<CachePart> bytes) {
+  private void gauge(Host host, String name, String help, LongSupplier bytes) {
     GaugeWithCallback.builder()
         .name("feedshift_cache_" + name)
         .help(help)
-        .callback(gauge -> gauge.call((double) sum(bytes)))
+        .callback(gauge -> gauge.call((double) bytes.getAsLong()))
         .register(host.metrics());
   }
 
   synchronized long sum(ToLongFunction<CachePart> value) {
-    return parts.stream().mapToLong(value).sum();
+    return shares.parts().mapToLong(value).sum();
   }
 
   private long unusedBytes() {
-    return limit - sum(part -> part.taken);
+    return limit - takenBytes;
   }
 
   long stamp() {
@@ -103,18 +104,21 @@ final class NodeCache {
   }
 
   synchronized void add(CachePart part) {
-    parts.add(part);
+    shares.add(part);
   }
 
   /** Lets other parts have the memory of these, which only old snapshots still read. */
   synchronized void retire(List<CachePart> replaced) {
-    replaced.forEach(part -> part.rank = LAST_RANK);
+    replaced.forEach(shares::putLast);
+    cutTo = Double.NaN;
   }
 
   /** Frees parts that nothing reads or fills any more. */
   void free(List<CachePart> unused) {
     synchronized (this) {
-      parts.removeAll(unused);
+      for (CachePart part : unused) {
+        takenBytes -= shares.remove(part) ? part.taken : 0;
+      }
     }
     unused.forEach(part -> part.memory.close());
   }
@@ -148,33 +152,45 @@ final class NodeCache {
     if (growing.held == growing.size) {
       return 0;
     }
-    double level = level(limit);
-    for (CachePart part : parts) {
-      if (part.taken == part.held && part.held > part.shareAt(level)) {
-        shrink(part, part.shareAt(level));
-      }
+    double level = shares.level(limit);
+    if (level != cutTo && shares.wantedBytes() > limit) {
+      cutDownTo(level);
     }
-    long end = growing.shareAt(growing.isNew ? level : level(limit - limit / SLACK_DIVISOR));
+    long end = growing.shareAt(growing.isNew ? level : shares.level(limit - limit / SLACK_DIVISOR));
     shortfalls.add(growing.isNew && end < growing.size ? 1 : 0);
     if (end - growing.held <= end / SLACK_DIVISOR) {
       growing.isNew = false;
       return 0;
-    } else if (sum(part -> part.taken) - growing.taken + end > limit) {
+    } else if (takenBytes - growing.taken + end > limit) {
       return -1;
     }
     growing.isNew = false;
-    growing.taken = end;
+    take(growing, end);
+    // Its share at this level may be above the one that all were cut down to.
+    cutTo = level == cutTo ? cutTo : Double.NaN;
     return end;
   }
 
-  /** The highest level at which all shares fit the room. */
-  private double level(long room) {
-    double fits = 0;
-    for (double step = Integer.highestOneBit(2 * LAST_RANK); step > LEVEL_PRECISION; step /= 2) {
-      double level = fits + step;
-      fits = sum(part -> part.shareAt(level)) <= room ? level : fits;
+  /** A part that is being filled is left for the next time. */
+  private void cutDownTo(double level) {
+    cutTo = level;
+    for (CachePart part : shares.above(level)) {
+      if (part.taken == part.held) {
+        shrink(part, part.shareAt(level));
+      } else {
+        cutTo = Double.NaN;
+      }
     }
-    return fits;
+  }
+
+  private synchronized void take(CachePart part, long bytes) {
+    takenBytes += bytes - part.taken;
+    part.taken = bytes;
+  }
+
+  /** How many shares it has worked out for all parts at once. That time is under its lock. */
+  synchronized long sharesWorkedOut() {
+    return shares.workedOut;
   }
 
   private void shrink(CachePart part, long end) {
@@ -182,7 +198,7 @@ final class NodeCache {
     part.held = end;
     shrinking.unlockWrite(stamp);
     part.memory.resize(end);
-    part.taken = end;
+    take(part, end);
     shortfalls.increment();
   }
 }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +84,25 @@ class NodeCacheTest {
 
     assertThat(fileReads(store, 0, POSTS * quarters / 4 * 85 / 100)).isZero();
     assertThat(fileReads(store, POSTS * quarters / 4 * 115 / 100, POSTS)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 100_000_000})
+  void aRoundOfOffersCostsInProportionToTheParts(long limit) {
+    open("a", limit);
+    List<CachePart> parts =
+        Stream.generate(() ->
+                new CachePart(
+                    cache, host.reserve(1000), 1, new long[] {0, 1000}, (_, _, _, _) -> {}))
+            .limit(1000)
+            .toList();
+    parts.forEach(cache::add);
+    for (int round = 0; round < 3; round++) {
+      assertThat(parts).allMatch(part -> cache.fill(part, Pacer.NONE));
+    }
+
+    assertThat(cache.sum(part -> part.taken)).isBetween(Math.min(limit, 1_000_000) * 9 / 10, limit);
+    assertThat(cache.sharesWorkedOut()).isLessThan(50L * parts.size());
   }
 
   @Test

@@ -5,16 +5,23 @@ import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.ControlApi;
+import feedshift.core.api.ShipApi;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Role;
+import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A move never takes the disk that a log on the same machine needs for writes. */
 class SharedDiskTest {
@@ -76,6 +83,62 @@ class SharedDiskTest {
     operator.command(EAST, "cutover");
     operator.awaitAll(EAST, "moved");
     assertThat(app.feed(EAST, OF_AUTHOR + "/posts")).hasSize(POSTS + 1);
+  }
+
+  /** The third copy comes from a sibling's files, or from the log if no sibling lends any. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aThirdCopyLeavesTheLogItsRoomAndSaysSo(boolean isLent) {
+    int third = moveWithoutTheThirdCopy();
+    world.setLoss((_, _, method) -> !isLent && method.equals(ShipApi.LEND.name()));
+    SimDisk disk = world.disk(third);
+    disk.setCapacity(disk.usedBytes() + 513 * MIB);
+    cluster.start(third);
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(disk.freeBytes()).isGreaterThan(511 * MIB);
+    assertThat(shards())
+        .filteredOn(shard -> !shard.get("unverified").isEmpty())
+        .isNotEmpty()
+        .allMatch(shard -> shard.get("blocked").asBoolean())
+        .allMatch(shard -> shard.get("detail").asString().contains("kept for the log; free some"));
+
+    leaveFree(1000 * MIB);
+    awaitThirdCopies();
+  }
+
+  @Test
+  void aThirdCopyMakesWayForTheLogUntilItIsVerified() {
+    int third = moveWithoutTheThirdCopy();
+    SimDisk disk = world.disk(third);
+    long without = disk.usedBytes();
+    cluster.start(third);
+    world.runUntil(() -> disk.usedBytes() > without + 2 * MIB, Duration.ofSeconds(30));
+    // Without control's word it passes no verification.
+    world.setLoss((from, _, method) -> from == third && method.equals(ControlApi.FOLLOW.name()));
+    world.runFor(Duration.ofSeconds(2));
+    disk.setCapacity(disk.usedBytes() + 127 * MIB);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(disk.freeBytes()).isGreaterThan(128 * MIB);
+
+    world.setLoss((_, _, _) -> false);
+    leaveFree(1000 * MIB);
+    awaitThirdCopies();
+  }
+
+  private int moveWithoutTheThirdCopy() {
+    int third = cluster.nodes(EAST, Role.ROW)[2];
+    cluster.kill(third);
+    operator.command(EAST, "start");
+    operator.awaitAll(EAST, "moved");
+    return third;
+  }
+
+  private List<JsonNode> shards() {
+    return IntStream.range(0, SHAPE.shards()).mapToObj(it -> operator.shard(EAST, it)).toList();
+  }
+
+  private void awaitThirdCopies() {
+    operator.await(EAST, all -> all.valueStream().allMatch(it -> it.get("unverified").isEmpty()));
   }
 
   private void assertWriteIsSaved() {

@@ -245,7 +245,7 @@ public final class ApplyBatch implements Step {
     fetchedFrom = reached.clone();
     fetching = layout.partitions();
     Fetcher fetcher = new Fetcher();
-    int atOnce = isFarBehind() ? CacheBudget.partitionsAtOnce(host) : layout.partitions();
+    int atOnce = partitionsAtOnce();
     for (int begun = 0; begun < atOnce && fetcher.beginPartition(); ) {
       begun++;
     }
@@ -259,13 +259,20 @@ public final class ApplyBatch implements Step {
   }
 
   /**
-   * Whether every partition may answer with a whole chunk. Relays need all partitions to go side by
-   * side.
+   * Unless the step is of one cut, every partition may answer with a whole chunk. Relays share the
+   * most if all partitions go side by side, so there only the node's own part of a chunk counts.
    */
-  private boolean isFarBehind() {
-    return manner.isReplay()
-        ? !(manner.source() instanceof Relays)
-        : target.number() > copies.getFirst().appliedCut() + 1;
+  private int partitionsAtOnce() {
+    if (manner.source() instanceof Relays) {
+      return CacheBudget.partitionsAtOnce(host, askedChunk());
+    }
+    return manner.isReplay() || target.number() > copies.getFirst().appliedCut() + 1
+        ? CacheBudget.partitionsAtOnce(host)
+        : layout.partitions();
+  }
+
+  private long askedChunk() {
+    return CacheBudget.askedChunk(layout.sharding(), shards);
   }
 
   /** Whether every copy that it still works for is paused. */
@@ -427,13 +434,15 @@ public final class ApplyBatch implements Step {
         return false;
       }
       int partition = nextPartition++;
+      long aheadBytes = CacheBudget.fetchAhead(host) / layout.partitions();
+      // After small chunks may come large ones, which must stay within twice that.
       new PartitionFetch(
               this,
               partition,
               LogApi.Place.of(reached, partition),
               LogApi.Place.of(target.positions(), partition),
-              manner.isReplay() ? MOST_AHEAD : 0,
-              CacheBudget.fetchAhead(host) / layout.partitions())
+              manner.isReplay() ? (int) Math.min(MOST_AHEAD, 2 * aheadBytes / askedChunk()) : 0,
+              aheadBytes)
           .start();
       return true;
     }

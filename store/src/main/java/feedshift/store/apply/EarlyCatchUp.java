@@ -43,6 +43,7 @@ final class EarlyCatchUp implements ChangeSource {
   private final int[] shards;
   private final List<Backlog> partitions;
   private final long leastEvents;
+  private final long askedBytes;
   private long spareBytes;
   private boolean isStopped;
 
@@ -68,6 +69,7 @@ final class EarlyCatchUp implements ChangeSource {
             .toList();
     // Whole chunks end at the same places for every node, so the log derives each one only once.
     leastEvents = chunkEvents + chunkEvents / 2 + 1;
+    askedBytes = CacheBudget.askedChunk(node.layout().sharding(), shards);
     spareBytes = CacheBudget.earlyCatchUp(node.host());
   }
 
@@ -80,17 +82,23 @@ final class EarlyCatchUp implements ChangeSource {
       long events = to.east() - from.east() + to.west() - from.west();
       if (!backlog.isAsking && spareBytes > 0 && to.holds(from) && events >= leastEvents) {
         backlog.isAsking = true;
+        spareBytes -= askedBytes;
         log.fetch(
             new ChangesQuery(partition, from, to, shards, true).at(throttle.boundsForLog()),
             () -> !isStopped,
             changes -> keep(backlog, changes),
-            () -> backlog.isAsking = false);
+            () -> endAsking(backlog));
       }
     }
   }
 
-  private void keep(Backlog backlog, Changes changes) {
+  private void endAsking(Backlog backlog) {
     backlog.isAsking = false;
+    spareBytes += askedBytes;
+  }
+
+  private void keep(Backlog backlog, Changes changes) {
+    endAsking(backlog);
     if (!isStopped) {
       spareBytes -= changes.bytes();
       backlog.chunks.add(changes);

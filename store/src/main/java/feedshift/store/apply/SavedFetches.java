@@ -2,7 +2,6 @@ package feedshift.store.apply;
 
 import feedshift.core.api.Cut;
 import feedshift.core.config.Layout;
-import feedshift.core.config.Role;
 import feedshift.engine.RowStore;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
@@ -16,9 +15,7 @@ import feedshift.store.copies.StoreNode;
 import feedshift.store.pace.Throttle;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,20 +33,18 @@ final class SavedFetches {
   private final Layout layout;
   private final Copies copies;
   private final Throttle throttle;
-  private final Predicate<ShardReplica> serves;
   private final LogReserve reserve;
   private final List<SavedFetch> all = new ArrayList<>();
   private @Nullable Disk folder;
   private long nextNumber;
 
-  SavedFetches(StoreNode node, Copies copies, Throttle throttle, Predicate<ShardReplica> serves) {
+  SavedFetches(StoreNode node, Copies copies, Throttle throttle) {
     this.node = node;
     this.throttle = throttle;
     host = node.host();
     layout = node.layout();
     this.copies = copies;
-    this.serves = serves;
-    reserve = new LogReserve(host, node.layout());
+    reserve = node.reserve();
   }
 
   /** Deletes the changes that no copy can use, and those whose space is needed more. */
@@ -92,18 +87,19 @@ final class SavedFetches {
 
   /** Whether the log or a copy that serves lacks the space that these copies' changes take. */
   private boolean isSpaceNeeded(List<ShardReplica> users) {
-    if (users.isEmpty() || users.stream().anyMatch(serves)) {
+    if (users.isEmpty() || !users.stream().allMatch(this::comesLast)) {
       return false;
     }
     if (node.isBuildingView() && users.getFirst().isHeldBack(host.nanoTime())) {
       return true;
     }
-    BitSet standby = new BitSet();
-    standby.set(users.getFirst().shard);
-    reserve.setStandby(standby);
-    return reserve.reclaims(users.getFirst().shard)
+    return reserve.reclaims()
         || copies.all().stream()
-            .anyMatch(copy -> serves.test(copy) && copy.waitsForDisk(host.nanoTime()));
+            .anyMatch(copy -> !comesLast(copy) && copy.waitsForDisk(host.nanoTime()));
+  }
+
+  private boolean comesLast(ShardReplica copy) {
+    return reserve.comesLast(copy.shard);
   }
 
   private static void retain(SavedFetch fetch, List<ShardReplica> users) {
@@ -140,9 +136,7 @@ final class SavedFetches {
    * while that is tried all the same, since it gives their space back.
    */
   boolean mustWaitForDisk(SavedFetch fetch) {
-    long free =
-        usersOf(fetch).stream().anyMatch(serves) ? host.disk().freeBytes() : reserve.freeBytes();
-    if (free >= fetch.state().leastFreeBytes()) {
+    if (reserve.freeFor(usersOf(fetch)) >= fetch.state().leastFreeBytes()) {
       fetch.waitsSince = null;
       return false;
     }
@@ -160,8 +154,7 @@ final class SavedFetches {
       all.add(fetch);
     }
     retain(fetch, group);
-    boolean isServed = group.stream().anyMatch(serves);
-    fetch.guardWith(files -> isServed ? files : reserve.guard(files, Role.ROW));
+    fetch.guardWith(files -> reserve.guard(files, group));
     return fetch;
   }
 

@@ -58,7 +58,7 @@ final class StepPlanner {
     this.log = log;
     this.throttle = throttle;
     host = node.host();
-    reserve = new LogReserve(host, node.layout());
+    reserve = node.reserve();
     relays = new Relays(host, node.loop(), node.layout(), log, copies::lineage);
   }
 
@@ -78,8 +78,7 @@ final class StepPlanner {
         CacheBudget.spool(host, manner.isReplay())
             + CacheBudget.extraSpool(host, node.role(), manner.isReplay());
     // A replay takes all the disk that a log can spare, so that it writes each row once.
-    long free = reserve.freeBytes() - (node.isBuildingView() ? SpareRoom.KEPT_DISK_BYTES : 0);
-    long most = manner.isReplay() ? Math.max(memory, free / 5 * 3) : memory;
+    long most = manner.isReplay() ? Math.max(memory, spareDisk(group) / 5 * 3) : memory;
     Workspace space =
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
     ApplyBatch step =
@@ -89,6 +88,16 @@ final class StepPlanner {
       step.hurryOn(host.workers());
     }
     return step;
+  }
+
+  private long spareDisk(List<ShardReplica> group) {
+    return Math.min(reserve.freeBytes(), reserve.freeFor(group))
+        - (node.isBuildingView() ? SpareRoom.KEPT_DISK_BYTES : 0);
+  }
+
+  /** Deletes what the node keeps on its disk as a relay. */
+  void dropRelayedParts() {
+    relays.dropSpilled();
   }
 
   private boolean areWorkersFree() {
@@ -101,10 +110,12 @@ final class StepPlanner {
   private ApplyBatch.Manner manner(
       List<ShardReplica> group, Cut target, Cut newest, ChangeSource unrelayed) {
     ShardReplica first = group.getFirst();
-    Scratch scratch =
-        group.stream().anyMatch(copy -> serves(copy, newest))
-            ? copies.scratch()
-            : reserve.guard(copies.scratch(), node.role());
+    Scratch scratch = copies.scratch();
+    if (node.role() == Role.ROW) {
+      scratch = reserve.guard(scratch, group);
+    } else if (group.stream().noneMatch(copy -> serves(copy, newest))) {
+      scratch = reserve.guardLists(scratch);
+    }
     if (node.role() == Role.LIST && reserve.hasLog() && !serves(first, newest)) {
       // A row node's whole folder takes turns already.
       scratch = scratch.through(throttle::takingTurns);
@@ -129,7 +140,7 @@ final class StepPlanner {
     ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : unrelayed;
     relays.prepareFor(target.events());
     Executor relayThreads = throttle.isHarmless() ? host.workers() : throttle.threads();
-    relays.spillTo(scratch, relayThreads);
+    relays.spillTo(reserve.guard(copies.scratch(), List.of()), relayThreads);
     if (node.view() == null) {
       relays.deriveOn(relayThreads);
     }

@@ -11,6 +11,7 @@ import feedshift.runtime.Refused;
 import feedshift.store.copies.CacheBudget;
 import feedshift.views.sort.Scratch;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The chunks that this node relays. It fetches one, for all the circle's shards, as soon as any
- * node asks, and keeps it until all have taken their parts. When memory runs short, the parts of
- * nodes that trail become {@link SpilledParts}.
+ * node asks and it has the memory, and keeps it until all have taken their parts. When memory runs
+ * short, the parts of nodes that trail become {@link SpilledParts}.
  *
  * <p>It takes on only chunks that its {@link OwnReplay} is about to reach. So a node that falls
  * behind passes its relaying on, which halves its work, and the quickest nodes relay the most.
@@ -63,7 +64,9 @@ final class RelayedChunks {
     final BitSet takersLeft = new BitSet();
     final List<Request> waiting = new ArrayList<>();
     @Nullable Changes changes;
-    long askedAt;
+
+    /** When the log was asked for it, or null while it waits for its turn. */
+    @Nullable Long askedAt;
   }
 
   private final Host host;
@@ -74,6 +77,12 @@ final class RelayedChunks {
   private final OwnReplay own;
   private final Map<ChunkStart, Chunk> chunks = new LinkedHashMap<>();
   private final Map<Integer, Taker> takers = new HashMap<>();
+
+  /** The fetches that wait for memory. */
+  private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+
+  private int fetching;
+  private long largestBytes;
   private @Nullable Supplier<SpilledParts> newSpill;
   private @Nullable SpilledParts spilled;
   private long bytes;
@@ -137,7 +146,10 @@ final class RelayedChunks {
   boolean waitsForLog() {
     long now = host.nanoTime();
     return chunks.values().stream()
-        .anyMatch(chunk -> chunk.changes == null && now - chunk.askedAt > PATIENCE.toNanos());
+        .anyMatch(chunk ->
+            chunk.changes == null
+                && chunk.askedAt != null
+                && now - chunk.askedAt > PATIENCE.toNanos());
   }
 
   private void serve(Request request) {
@@ -178,9 +190,26 @@ final class RelayedChunks {
     }
     Chunk chunk = new Chunk();
     Arrays.stream(circle.get().nodes()).forEach(chunk.takersLeft::set);
-    chunk.askedAt = host.nanoTime();
     chunk.waiting.add(request);
     chunks.put(start, chunk);
+    queued.add(() -> fetch(start, chunk, ask));
+    startQueued();
+  }
+
+  private void startQueued() {
+    while (fetching < CacheBudget.relayedAtOnce(host, largestBytes) && !queued.isEmpty()) {
+      fetching++;
+      queued.remove().run();
+    }
+  }
+
+  private void endFetch() {
+    fetching--;
+    loop.execute(this::startQueued);
+  }
+
+  private void fetch(ChunkStart start, Chunk chunk, OwnReplay.Ask ask) {
+    chunk.askedAt = host.nanoTime();
     log.fetch(
         ask.query().forShards(shards),
         ask.isWanted(),
@@ -188,13 +217,16 @@ final class RelayedChunks {
           noteUse();
           chunk.changes = changes;
           bytes += changes.bytes();
+          largestBytes = Math.max(largestBytes, changes.bytes());
           chunk.waiting.forEach(waiter -> give(waiter, chunk, changes));
           chunk.waiting.clear();
           trimTo(CacheBudget.relay(host));
+          endFetch();
         },
         () -> {
           chunks.remove(start);
           chunk.waiting.forEach(waiter -> answer(waiter, null));
+          endFetch();
         });
   }
 
@@ -262,10 +294,14 @@ final class RelayedChunks {
       isInUse = false;
       trimTo(0);
       own.forget();
-      if (spilled != null) {
-        spilled.close();
-        spilled = null;
-      }
+      dropSpilled();
+    }
+  }
+
+  void dropSpilled() {
+    if (spilled != null) {
+      spilled.close();
+      spilled = null;
     }
   }
 

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -182,7 +183,7 @@ final class Borrower {
   /** A wait for room ends as soon as the files would fit. */
   private boolean isDue(Repair repair) {
     return host.nanoTime() - repair.retryAt >= 0
-        || (repair.lackedBytes > 0 && host.disk().freeBytes() >= repair.lackedBytes);
+        || (repair.lackedBytes > 0 && freeFor(repair) >= repair.lackedBytes);
   }
 
   private void release(Repair repair) {
@@ -239,7 +240,8 @@ final class Borrower {
     long began = host.nanoTime();
     ShardReplica empty = repair.copy;
     IncomingFiles files =
-        new IncomingFiles(copies.inbox(downloads++), layout, empty.owner, lender, loan);
+        new IncomingFiles(
+            copies.inbox(downloads++, empty.shard), layout, empty.owner, lender, loan);
     LOG.info("shard {}: copying {} MiB from {}", empty.shard, bytes >> 20, layout.nameOf(lender));
     download =
         new Download(
@@ -269,16 +271,18 @@ final class Borrower {
 
   /** A replay would need more room than the files do, so a copy that lacks it waits. */
   private boolean hasRoom(Repair repair, long bytes) {
-    long free = host.disk().freeBytes();
     repair.copy.endWaitForDisk();
-    if (free < bytes) {
+    if (freeFor(repair) < bytes) {
       repair.lackedBytes = bytes;
       repair.lacks++;
-      waitForDisk(
-          repair, "its copy needs more than the %d MiB that are free".formatted(free >> 20));
+      waitForDisk(repair, node.reserve().lackOf(repair.copy));
       return false;
     }
     return true;
+  }
+
+  private long freeFor(Repair repair) {
+    return node.reserve().freeFor(List.of(repair.copy));
   }
 
   private void adopt(

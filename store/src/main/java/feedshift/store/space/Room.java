@@ -23,7 +23,7 @@ public interface Room {
   }
 
   static Room of(StoreNode node, Copies copies, CutHistory cuts) {
-    return node.role() == Role.LIST ? new ListRoom(node, copies, cuts) : new RowRoom(node, cuts);
+    return node.role() == Role.LIST ? new ListRoom(node, copies, cuts) : new RowRoom(node);
   }
 
   /**

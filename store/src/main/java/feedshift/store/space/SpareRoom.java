@@ -28,7 +28,7 @@ public final class SpareRoom {
   public SpareRoom(StoreNode node, Copies copies) {
     this.node = node;
     this.copies = copies;
-    reserve = new LogReserve(node.host(), node.layout());
+    reserve = node.reserve();
     name = node.layout().nameOf(node.host().node());
   }
 

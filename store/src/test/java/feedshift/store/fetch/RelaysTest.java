@@ -68,6 +68,8 @@ class RelaysTest {
   private IntPredicate declines = _ -> false;
   private int deriving;
   private int mostAtOnce;
+  private final int[] wholeChunksOf = new int[LOG_NODES + ROW_NODES];
+  private int mostWholeAtOnce;
 
   RelaysTest() {
     world.setMachine(2, 12 * 30 * SHARDS * SLICE_BYTES); // a relay has room for 30 chunks
@@ -87,6 +89,20 @@ class RelaysTest {
     assertEachChunkWasDerivedOnce();
     assertThat(sentBy[0]).as("by the leader").isZero();
     assertThat(mostAtOnce).isGreaterThanOrEqualTo(12);
+  }
+
+  @Test
+  void relaysWithLittleMemoryFetchFewChunksAtOnce() {
+    world.setMachine(2, 12 * 2 * SHARDS * SLICE_BYTES);
+    IntStream.range(2, ROW_NODES).forEach(node -> world.kill(LOG_NODES + node));
+    for (int node = 0; node < 2; node++) {
+      world.kill(LOG_NODES + node);
+      boot(node);
+    }
+    List<Replay> two = all().subList(0, 2);
+    two.forEach(replay -> replay.start(100));
+    await(two);
+    assertThat(mostWholeAtOnce).isEqualTo(2);
   }
 
   @Test
@@ -287,6 +303,23 @@ class RelaysTest {
   }
 
   @Test
+  void aNodeThatStallsAgainAndAgainIsSoonLeftOut() {
+    startAll();
+    stallOdd();
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(25));
+  }
+
+  private void stallOdd() {
+    world.after(Duration.ofMillis(100), () -> world.pause(LOG_NODES + ODD));
+    world.after(
+        Duration.ofMillis(1600),
+        () -> {
+          world.resume(LOG_NODES + ODD);
+          stallOdd();
+        });
+  }
+
+  @Test
   void aNodeWhoseLoopHangsOnItsDiskIsWaitedForOnce() {
     startAll();
     world.runFor(Duration.ofSeconds(2));
@@ -414,6 +447,9 @@ class RelaysTest {
       Replay relay = replays[caller - LOG_NODES];
       var _ = relay.work(relay.relayTime);
     }
+    int whole = query.shards().length == SHARDS ? 1 : 0;
+    wholeChunksOf[caller] += whole;
+    mostWholeAtOnce = Math.max(mostWholeAtOnce, wholeChunksOf[caller]);
     askedForEvents += query.takesEvents() ? 1 : 0;
     sentBy[replica] += (long) query.shards().length * SLICE_BYTES;
     mostAtOnce = Math.max(mostAtOnce, ++deriving);
@@ -422,6 +458,7 @@ class RelaysTest {
         logDelay.multipliedBy(replica == slowFollower ? 6 : 1),
         () -> {
           deriving--;
+          wholeChunksOf[caller] -= whole;
           var changes =
               new LogApi.Changes(
                       place(from + 1),

@@ -4,10 +4,12 @@ import feedshift.control.flow.Latencies;
 import feedshift.core.api.ControlApi.GatewayReport;
 import feedshift.core.api.ControlApi.Outcomes;
 import java.util.Arrays;
+import java.util.Set;
 
 /**
  * Says once a period how the row store treats readers. Its calls are compared with the list store's
- * over the same seconds, since a slow machine or gateway slows both.
+ * over the same seconds, since a slow machine slows both. The calls of a gateway that has a fault
+ * of its own are {@linkplain GatewayTallies left out}.
  */
 public final class RowStoreWatch {
   /** What one period showed. */
@@ -29,6 +31,9 @@ public final class RowStoreWatch {
   /** A page makes two or three rounds of calls, so with these it takes over a second. */
   private static final long STALLED_MICROS = 500_000;
 
+  private static final int SLOW_BUCKET = GatewayReport.bucketOf(SLOW_MEDIAN_MICROS);
+  private static final int STALLED_BUCKET = GatewayReport.bucketOf(STALLED_MICROS);
+
   private static final double HARMFUL_SHARE = 0.1;
   private static final double HARMFUL_READ_SHARE = 0.02;
   private static final int MUCH_SLOWER = 4;
@@ -37,33 +42,38 @@ public final class RowStoreWatch {
 
   private final Latencies list = new Latencies();
   private final Latencies row = new Latencies();
-  private long rowCalls;
-  private long stalledRowCalls;
+  private final Latencies both = new Latencies();
+  private final GatewayTallies listTallies = new GatewayTallies(GatewayReport.BUCKETS);
+  private final GatewayTallies rowTallies = new GatewayTallies(GatewayReport.BUCKETS);
+
+  /** The good reads, and then the failed ones. */
+  private final GatewayTallies readTallies = new GatewayTallies(2);
+
   private long lightPeriods;
-  private Outcomes outcomes = Outcomes.NONE;
 
   public void add(GatewayReport report) {
-    list.add(report.listCalls());
-    row.add(report.rowCalls());
-    outcomes = outcomes.plus(report.outcomes());
-    rowCalls += Arrays.stream(report.rowCalls()).sum();
-    stalledRowCalls +=
-        Arrays.stream(report.rowCalls()).skip(GatewayReport.bucketOf(STALLED_MICROS)).sum();
+    both.add(report.listCalls());
+    both.add(report.rowCalls());
+    listTallies.add(report, report.listCalls());
+    rowTallies.add(report, report.rowCalls());
+    Outcomes outcomes = report.outcomes();
+    readTallies.add(report, new int[] {(int) outcomes.goodReads(), (int) outcomes.failedReads()});
   }
 
   public Verdict endPeriod() {
+    int[] rowCounts = rowTallies.endPeriod(SLOW_BUCKET, STALLED_BUCKET);
+    int[] reads = readTallies.endPeriod(1);
+    list.add(listTallies.endPeriod(SLOW_BUCKET, STALLED_BUCKET));
+    row.add(rowCounts);
     list.endPeriod();
     row.endPeriod();
-    lightPeriods = list.recentCount() + row.recentCount() < LEAST_CALLS ? lightPeriods + 1 : 0;
-    Verdict verdict = judge();
-    rowCalls = 0;
-    stalledRowCalls = 0;
-    outcomes = Outcomes.NONE;
-    return verdict;
+    both.endPeriod();
+    lightPeriods = both.recentCount() < LEAST_CALLS ? lightPeriods + 1 : 0;
+    return judge(rowCounts, reads[0], reads[1]);
   }
 
   public double callsPerSecond() {
-    return list.recentCount() + row.recentCount();
+    return both.recentCount();
   }
 
   /** A call that takes longer is much slower than the list store's were when last seen. */
@@ -71,11 +81,18 @@ public final class RowStoreWatch {
     return MUCH_SLOWER * list.recentQuantile(0.9);
   }
 
-  private Verdict judge() {
+  /** The gateways whose calls to the row store did not count in the last period. */
+  public Set<String> leftOut() {
+    return rowTallies.leftOut();
+  }
+
+  private Verdict judge(int[] rowCounts, int goodReads, int failedReads) {
+    long rowCalls = Arrays.stream(rowCounts).sum();
+    long stalledRowCalls = Arrays.stream(rowCounts).skip(STALLED_BUCKET).sum();
     long farAboveList = farAboveListMicros();
     // Gateways refuse reads before the calls of those that they let in can stall.
     boolean costsReads =
-        outcomes.failedReads() > HARMFUL_READ_SHARE * outcomes.goodReads()
+        failedReads > HARMFUL_READ_SHARE * goodReads
             && rowCalls >= LEAST_CALLS
             && row.recentQuantile(0.9) > Math.max(SLOW_MEDIAN_MICROS, farAboveList);
     if ((stalledRowCalls > HARMFUL_SHARE * rowCalls || costsReads)

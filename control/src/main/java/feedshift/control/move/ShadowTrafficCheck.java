@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ public final class ShadowTrafficCheck {
   private record Period(long calls, long slow, long stalled) {}
 
   private static final class Node {
-    final long[] counts = new long[ShadowTally.BUCKETS];
+    final GatewayTallies tallies = new GatewayTallies(ShadowTally.BUCKETS);
 
     /** The latest periods since it last had background work. */
     final ArrayDeque<Period> window = new ArrayDeque<>();
@@ -98,10 +99,7 @@ public final class ShadowTrafficCheck {
 
   public void add(GatewayReport report) {
     for (ShadowTally tally : report.shadows()) {
-      long[] counts = node(tally.node()).counts;
-      for (int bucket = 0; bucket < counts.length; bucket++) {
-        counts[bucket] += tally.counts()[bucket];
-      }
+      node(tally.node()).tallies.add(report, tally.counts());
     }
   }
 
@@ -128,7 +126,7 @@ public final class ShadowTrafficCheck {
       // A node that has only just got its first copies must be weighed too.
       Arrays.stream(fleet.nodes(number, shard.holders() & Shard.ROWS)).forEach(this::node);
       areOthersComing |=
-          (shard.phase() == Phase.BACKFILLING || (shard.check().wanted() && !shard.rowsAreRead()))
+          (shard.phase() == Phase.BACKFILLING || (shard.awaitsDigests() && !shard.rowsAreRead()))
               && !shard.wish().paused()
               && !fleet.givesWay(number)
               && !isBlocked.test(number);
@@ -189,18 +187,20 @@ public final class ShadowTrafficCheck {
       return 0;
     }
     boolean willDigest =
-        !isBlocked && (shard.phase() == Phase.BACKFILLING || shard.check().wanted());
+        !isBlocked && (shard.phase() == Phase.BACKFILLING || shard.awaitsDigests());
     long done = willDigest ? fleet.digested(number, shard.check().cut()) : fleet.built(number);
     return rows & (~done | (shard.late() & fleet.digesting(number, shard.check().cut())));
   }
 
   private static void weigh(Node node, boolean isBusy, long slowMicros) {
+    int slowBucket = bucketAbove(slowMicros);
+    int stalledBucket = bucketAbove(Math.max(slowMicros, STALLED_MICROS));
+    int[] counts = node.tallies.endPeriod(slowBucket, stalledBucket);
     node.window.add(
         new Period(
-            Arrays.stream(node.counts).sum(),
-            slowerThan(node.counts, slowMicros),
-            slowerThan(node.counts, Math.max(slowMicros, STALLED_MICROS))));
-    Arrays.fill(node.counts, 0);
+            Arrays.stream(counts).sum(),
+            Arrays.stream(counts).skip(slowBucket).sum(),
+            Arrays.stream(counts).skip(stalledBucket).sum()));
     node.calmPeriods = isBusy ? 0 : node.calmPeriods + 1;
     node.shadowedPeriods = node.takesShadows() ? node.shadowedPeriods + 1 : 0;
     while (node.window.size() > Math.min(node.calmPeriods, WINDOW_PERIODS)) {
@@ -214,10 +214,8 @@ public final class ShadowTrafficCheck {
     node.isBearable = isSeen && 2 * slow <= calls && stalled <= MOST_SLOW_SHARE * calls;
   }
 
-  private static long slowerThan(long[] counts, long micros) {
-    return Arrays.stream(counts)
-        .skip(Math.min(ShadowTally.bucketOf(micros) + 1, counts.length - 1))
-        .sum();
+  private static int bucketAbove(long micros) {
+    return Math.min(ShadowTally.bucketOf(micros) + 1, ShadowTally.BUCKETS - 1);
   }
 
   /** Why a ready shard with these verified, live copies may not cut over yet, or empty. */
@@ -252,6 +250,11 @@ public final class ShadowTrafficCheck {
         : "cutover is held, because shadow reads are much slower than the %s store on "
                 .formatted(fleet.sourceName())
             + fleet.names(number, unfit);
+  }
+
+  /** The gateways whose shadow reads on some node did not count in the last period. */
+  public Stream<String> leftOut() {
+    return nodes.values().stream().flatMap(node -> node.tallies.leftOut().stream());
   }
 
   /** Whether some shard has failed its trial for so long that the operator must decide. */

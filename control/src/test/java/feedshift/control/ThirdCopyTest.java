@@ -9,7 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.ControlApi.Action;
 import feedshift.core.api.ControlApi.ShardState;
+import feedshift.core.api.ControlApi.ShardStatus;
+import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.ClusterVersion;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
+import feedshift.core.config.Sharding;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +132,22 @@ class ThirdCopyTest {
   }
 
   @Test
+  void theCopiesThatItsVerificationWentWithoutTakePartInASecondMove() {
+    moveWithoutTheThird();
+    bench.command(Action.FINISH);
+    bench.runUntil(() -> bench.allAre(ShardState.FINISHED), 2 * REPLAY_MILLIS);
+    List<Node> nodes = new ArrayList<>(bench.layout.config().nodes());
+    List<String> target = List.of("row-16", "row-17", "row-18");
+    target.forEach(name -> nodes.add(Node.unplaced(name, Dc.EAST, List.of(Role.ROW), 1, 1)));
+    var store = new ClusterConfig.Reshard(Sharding.unsplit(SHARDS), target);
+    bench.layout.update(bench.layout.config().withNodes(nodes).withReshards(List.of(store)));
+    List.of(16, 17, 18).forEach(bench::restart);
+    bench.runUntil(() -> bench.status().rowStore() == 1);
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  @Test
   void aLargeMoveBuildsItAfterTheCutover() {
     startLargeMove(true);
     bench.runUntil(
@@ -173,6 +196,28 @@ class ThirdCopyTest {
     bench.frozen.add(ROW_A);
     assertThat(bench.runUntil(() -> bench.store(ROW_C).holds(SHARD))).isLessThan(3500);
     bench.runUntil(() -> bench.allAre(ShardState.MOVED), 2 * REPLAY_MILLIS);
+  }
+
+  @Test
+  void alsoIfARebalanceHasComeBetween() {
+    startLargeMove(true);
+    bench.addRowNode();
+    bench.command(Action.REBALANCE);
+    assertThat(bench.status().shards()).anyMatch(ShardStatus::relocating);
+    bench.frozen.add(ROW_A);
+    bench.runUntil(() -> bench.allAre(ShardState.MOVED), 2 * REPLAY_MILLIS);
+  }
+
+  @Test
+  void aRebalanceReplacesTwoDeadNodesInMidBackfill() {
+    startLargeMove(true);
+    for (int dead : List.of(ROW_A, ROW_B)) {
+      bench.frozen.add(dead);
+      bench.addRowNode();
+      bench.drain(dead);
+    }
+    bench.command(Action.REBALANCE);
+    bench.runUntil(this::isWhole, 2 * REPLAY_MILLIS);
   }
 
   @Test

@@ -7,6 +7,7 @@ import feedshift.core.config.Role;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,69 @@ class ShadowReadsTest {
           assertThat(s.operator.shard(EAST, 0).get("epoch").asInt()).isEqualTo(1);
           s.cluster.resetDelays();
           s.operator.awaitAll(EAST, "moved");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayThatReachesNoRowNodeNeitherHoldsNorUndoesTheCutover(boolean isBeforeIt) {
+    Scenario.play(
+        1,
+        256 << 10,
+        s -> {
+          int cutOff = s.east(Role.GATEWAY)[1];
+          s.app.save(EAST, s.app.review(Scenario.AUTHOR, 1, "read often"));
+          Runnable stop = keepReading(s);
+          if (!isBeforeIt) {
+            s.operator.reach("start", "moved");
+          }
+          s.clients.excusing(() -> {
+            s.world.partition(new int[] {cutOff}, s.east(Role.ROW));
+            s.operator.reach("start", "moved");
+            s.runMillis(8000);
+            assertThat(s.operator.shard(EAST, 0).get("epoch").asInt()).isEqualTo(2);
+            stop.run();
+            s.world.heal();
+          });
+        });
+  }
+
+  /** Has every gateway asked for pages, whatever it answers. Returns what ends that. */
+  private static Runnable keepReading(Scenario s) {
+    AtomicBoolean isOver = new AtomicBoolean();
+    readOn(s, isOver);
+    return () -> isOver.set(true);
+  }
+
+  private static void readOn(Scenario s, AtomicBoolean isOver) {
+    var page = new Http.Call("GET", Scenario.OF_AUTHOR + "/posts", "app", null, new byte[0]);
+    if (!isOver.get()) {
+      Arrays.stream(s.east(Role.GATEWAY))
+          .forEach(gateway -> s.cluster.send(gateway, page, _ -> {}));
+      s.world.after(Duration.ofMillis(25), () -> readOn(s, isOver));
+    }
+  }
+
+  @Test
+  void aShardThatIsRolledBackBesideADeadListNodeHoldsUpNoCutover() {
+    Trial.play(
+        1,
+        _ -> Shape.plain(256 << 10),
+        Pairing::withPartner,
+        trial -> {
+          Operator operator = trial.operator;
+          trial.clients.setRate(100);
+          trial.world.runFor(Duration.ofSeconds(2));
+          trial.clients.excuseFailover();
+          int dead = trial.cluster.nodes(EAST, Role.LIST)[1];
+          trial.cluster.kill(dead);
+          operator.command(EAST, "start", "{\"cutover\": false}");
+          operator.awaitAll(EAST, "ready");
+          operator.command(EAST, "rollback", "{\"shards\": [0]}");
+          operator.await(EAST, shards -> shards.get(0).get("state").asString().equals("idle"));
+          operator.command(EAST, "cutover");
+          operator.awaitAll(EAST, "idle", "moved");
+          trial.clients.excusing(() -> trial.cluster.start(dead));
         });
   }
 

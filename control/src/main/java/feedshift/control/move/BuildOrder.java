@@ -80,12 +80,13 @@ final class BuildOrder {
         shard.phase() == Phase.BACKFILLING
             || shard.phase() == Phase.VERIFYING
             || shard.phase() == Phase.READY;
-    if (!isOnItsWay || shard.unbuilt() == 0 || shard.isGrowing() || !shard.seats().isSettled()) {
+    if (!isOnItsWay || shard.unbuilt() == 0) {
       return 0;
     }
     long building = shard.held() & Shard.ROWS;
+    // A rebalance fills the seats of a held shard by itself, but only once two copies are verified.
     boolean isHeldUp =
-        !shard.wish().wantsRow()
+        (!shard.wish().wantsRow() && shard.seats().isSettled() && !shard.isGrowing())
             || (building & fleet.stuck(number)) != 0
             || (shard.phase() == Phase.BACKFILLING && areFarApart(number, building));
     return isHeldUp ? shard.unbuilt() & fleet.freed(number, shard.version()) : 0;

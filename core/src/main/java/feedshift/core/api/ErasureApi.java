@@ -114,7 +114,13 @@ public final class ErasureApi {
   public static final Method<WaitingQuery, Waiting> WAITING =
       Method.of(234, "erasures_waiting", WaitingQuery.class, Waiting.class);
 
-  public record WaitingQuery(int partition, long author, Place clean) {}
+  /**
+   * A replica refuses it as overloaded while a long count goes on.
+   *
+   * @param question random, and the same in each repeat, which then joins that count. Release
+   *     0.12.0 leaves it 0
+   */
+  public record WaitingQuery(int partition, long author, Place clean, long question) {}
 
   public record Waiting(long posts) {}
 }

@@ -92,12 +92,13 @@ public final class PurgeEndpoint {
     int partition = layout.partitionOf(user);
     purger.survey(survey -> {
       long[] waiting = {0};
-      LogPoll poll = new LogPoll(layout, loop);
+      LogPoll poll = new LogPoll(layout, loop).forLongReads();
       poll.add(
           node.dc(),
           partition,
           ErasureApi.WAITING,
-          new ErasureApi.WaitingQuery(partition, user, survey.cleanThrough(partition)),
+          new ErasureApi.WaitingQuery(
+              partition, user, survey.cleanThrough(partition), loop.random().nextLong() | 1),
           answer -> waiting[0] = Math.max(waiting[0], answer.posts()));
       poll.run(
           // No event closes an account in this release.

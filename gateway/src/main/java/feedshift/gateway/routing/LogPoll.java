@@ -5,6 +5,7 @@ import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +29,26 @@ public final class LogPoll {
   private final List<Question> open = new ArrayList<>();
   private final List<Runnable> calls = new ArrayList<>();
   private Runnable onAnswered = () -> {};
+  private Consumer<String> onSilence = _ -> {};
+  private Loop.Timer deadline = () -> {};
+  private boolean isForLongReads;
 
   public LogPoll(Layout layout, Loop loop) {
     this.layout = layout;
     this.loop = loop;
-    repeated = new RepeatedCalls(loop, TIMEOUT, RETRY);
+    repeated = new RepeatedCalls(loop, TIMEOUT, RETRY, this::refused);
+  }
+
+  /** Has the time start anew whenever a replica says that it is still working on its answer. */
+  public LogPoll forLongReads() {
+    isForLongReads = true;
+    return this;
+  }
+
+  private void refused(Refused refusal) {
+    if (isForLongReads && refusal.reason() == Refused.Reason.OVERLOADED) {
+      startDeadline();
+    }
   }
 
   /** Adds a question, at most one for a partition. Each replica's answer goes to the callback. */
@@ -71,7 +87,15 @@ public final class LogPoll {
 
   /** Asks the questions, and calls one of the two. {@code onSilence} is told who did not answer. */
   public void run(Runnable onAnswered, Consumer<String> onSilence) {
-    Loop.Timer deadline =
+    this.onAnswered = onAnswered;
+    this.onSilence = onSilence;
+    startDeadline();
+    calls.forEach(Runnable::run);
+  }
+
+  private void startDeadline() {
+    deadline.cancel();
+    deadline =
         loop.schedule(
             DEADLINE,
             () -> {
@@ -79,17 +103,12 @@ public final class LogPoll {
               open.clear();
               onSilence.accept("log partition " + first.partition + " of the " + first.dc);
             });
-    this.onAnswered =
-        () -> {
-          deadline.cancel();
-          onAnswered.run();
-        };
-    calls.forEach(Runnable::run);
   }
 
   private void close(Question question) {
     open.remove(question);
     if (open.isEmpty()) {
+      deadline.cancel();
       onAnswered.run();
     }
   }

@@ -2,7 +2,6 @@ package feedshift.log.erase;
 
 import feedshift.consensus.segment.EntryEditor;
 import feedshift.core.api.LogApi.Place;
-import feedshift.core.config.Dc;
 import feedshift.core.event.ErasedText;
 import feedshift.core.event.EventView;
 import feedshift.core.event.PostState;
@@ -11,13 +10,13 @@ import feedshift.log.partition.Places;
 import feedshift.log.serve.DirectoryKeeper;
 import feedshift.runtime.Host;
 import feedshift.runtime.Refused;
-import feedshift.runtime.SecretHash;
-import feedshift.views.directory.PostRecord;
+import feedshift.views.directory.DeletedTextCount;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a replica's post directory which texts belong to deleted posts. Its calls wait for the disk,
@@ -81,24 +80,13 @@ final class DeadTexts {
    * spare a look-up of every other post.
    */
   private LongSet deletedIds(Place from, Place to, Place horizon) {
-    return directory.read(
-        horizon,
-        posts -> {
-          LongSet ids = SecretHash.newSet();
-          for (Dc stream : Dc.values()) {
-            for (List<PostRecord> siblings : posts.siblings(stream, from, to).values()) {
-              if (PostRecord.isDeleted(siblings, siblings.getFirst().id(), horizon)) {
-                ids.add(siblings.getFirst().id());
-              }
-            }
-          }
-          return ids;
-        });
+    return directory.read(horizon, posts -> posts.deletedIds(from, to, horizon));
   }
 
-  /** See {@link PostDirectory#deletedBeyond}. */
-  long deletedBeyond(long author, Place place, Place end) {
-    return directory.read(end, posts -> posts.deletedBeyond(author, place, end));
+  /** The steps of a {@link DeletedTextCount}. Each but the last gives null. */
+  Supplier<@Nullable Long> counting(long author, Place clean, Place end) {
+    var count = new DeletedTextCount(author, clean, end, host.heapBytes() / 64);
+    return () -> directory.readSliceOf(count, end);
   }
 
   /** What its editors have read and written. */

@@ -8,10 +8,12 @@ import feedshift.core.event.ErasedText;
 import feedshift.core.event.EventView;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.Places;
+import feedshift.log.serve.SharedReads;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Refused;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,8 @@ import java.util.function.Supplier;
  * @param horizon the texts of the posts that are deleted within this place may be erased
  */
 record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place horizon) {
+  private static final Duration COUNT_PATIENCE = Duration.ofSeconds(4);
+
   CompletableFuture<ErasureApi.Deletes> deletes(ErasureApi.DeletesQuery query) {
     if (!end.holds(query.visible())) {
       throw new Refused(
@@ -45,8 +49,20 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
     });
   }
 
-  CompletableFuture<ErasureApi.Waiting> waiting(long author, Place clean) {
-    return read(() -> new ErasureApi.Waiting(texts.deletedBeyond(author, clean, end)));
+  /** A count that began before the question may lack a delete, so only its repeats join it. */
+  CompletableFuture<ErasureApi.Waiting> waiting(
+      ErasureApi.WaitingQuery query, Place clean, SharedReads reads) {
+    Object asked = query.question() == 0 ? end : query.question();
+    return reads
+        .run(
+            partition,
+            new SharedReads.Read<>(
+                List.of(texts, query.author(), clean, asked),
+                partition.host().background(),
+                COUNT_PATIENCE,
+                texts.counting(query.author(), clean, end),
+                _ -> Long.BYTES))
+        .thenApply(ErasureApi.Waiting::new);
   }
 
   /** Takes the texts out of an export's range that its files may yet hold. */

@@ -4,6 +4,7 @@ import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi;
 import feedshift.log.partition.Places;
 import feedshift.log.seats.Leftovers.Leftover;
+import feedshift.log.serve.SharedReads;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Standstill;
@@ -20,6 +21,7 @@ public final class ErasureService {
   private final Supplier<List<Eraser>> erasers;
   private final Supplier<List<Leftover>> leftovers;
   private final IntFunction<Eraser> byPartition;
+  private final SharedReads reads;
   private final Standstill standstill;
   private @Nullable Loop thread;
 
@@ -31,7 +33,9 @@ public final class ErasureService {
       Host host,
       Supplier<List<Eraser>> erasers,
       Supplier<List<Leftover>> leftovers,
-      IntFunction<Eraser> byPartition) {
+      IntFunction<Eraser> byPartition,
+      SharedReads reads) {
+    this.reads = reads;
     this.host = host;
     this.erasers = erasers;
     this.leftovers = leftovers;
@@ -65,8 +69,7 @@ public final class ErasureService {
     Eraser eraser = byPartition.apply(query.partition());
     return eraser
         .lookups()
-        .waiting(
-            query.author(), eraser.mayKeepTextOf(query.author()) ? Places.START : query.clean());
+        .waiting(query, eraser.mayKeepTextOf(query.author()) ? Places.START : query.clean(), reads);
   }
 
   /** Takes deleted texts out of an export's range. */

@@ -8,9 +8,6 @@ import feedshift.views.changes.ChangeSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +38,6 @@ public final class ChangeCache {
   record Derived(Place reached, ChangeSet changes, LogApi.Ends ends) {}
 
   private final long maxBytes;
-  private final Map<Range, CompletableFuture<Derived>> running = new HashMap<>();
   private final LinkedHashMap<Range, Derived> byLastUse = new LinkedHashMap<>(16, 0.75f, true);
 
   /** By their starts, the first of those that may serve as a part of a longer range. */
@@ -58,52 +54,26 @@ public final class ChangeCache {
    * As {@link #get}, but it may give only a first part. A node that trails an import asks for many
    * cuts at once, and so gets the changes that the others had for each of them.
    */
-  CompletableFuture<Derived> getFirstPart(Range range, Executor threads, Supplier<Derived> derive) {
-    synchronized (this) {
-      Derived part = parts.get(range.start());
-      if (part != null && range.to().holds(part.reached()) && !byLastUse.containsKey(range)) {
-        return CompletableFuture.completedFuture(part);
-      }
-    }
-    return get(range, threads, derive);
+  synchronized @Nullable Derived getFirstPart(Range range) {
+    Derived part = parts.get(range.start());
+    return part != null && range.to().holds(part.reached()) && !byLastUse.containsKey(range)
+        ? part
+        : get(range);
   }
 
-  /** The range's changes. They are derived on {@code threads}, unless another caller was first. */
-  CompletableFuture<Derived> get(Range range, Executor threads, Supplier<Derived> derive) {
-    CompletableFuture<Derived> result = new CompletableFuture<>();
-    synchronized (this) {
-      Derived cached = byLastUse.get(range);
-      if (cached != null) {
-        return CompletableFuture.completedFuture(cached);
-      }
-      CompletableFuture<Derived> shared = running.putIfAbsent(range, result);
-      if (shared != null) {
-        return shared;
-      }
-    }
-    threads.execute(() -> {
-      try {
-        Derived derived = derive.get();
-        finish(range, derived);
-        result.complete(derived);
-      } catch (RuntimeException e) {
-        finish(range, null);
-        result.completeExceptionally(e);
-      }
-    });
-    return result;
+  synchronized @Nullable Derived get(Range range) {
+    return byLastUse.get(range);
   }
 
-  private synchronized void finish(Range range, @Nullable Derived derived) {
-    running.remove(range);
-    if (derived != null) {
-      byLastUse.put(range, derived);
-      bytes += weight(derived);
-      boolean isLarge = weight(derived) >= Math.min(LEAST_PART_BYTES, maxBytes / 16);
-      smallPartsLeft = isLarge ? MOST_SMALL_PARTS : Math.max(0, smallPartsLeft - 1);
-      if (smallPartsLeft > 0 && !derived.reached().equals(range.from())) {
-        parts.putIfAbsent(range.start(), derived);
-      }
+  synchronized void put(Range range, Derived derived) {
+    if (byLastUse.putIfAbsent(range, derived) != null) {
+      return;
+    }
+    bytes += weight(derived);
+    boolean isLarge = weight(derived) >= Math.min(LEAST_PART_BYTES, maxBytes / 16);
+    smallPartsLeft = isLarge ? MOST_SMALL_PARTS : Math.max(0, smallPartsLeft - 1);
+    if (smallPartsLeft > 0 && !derived.reached().equals(range.from())) {
+      parts.putIfAbsent(range.start(), derived);
     }
     while (bytes > maxBytes) {
       Map.Entry<Range, Derived> oldest = byLastUse.pollFirstEntry();
@@ -112,7 +82,7 @@ public final class ChangeCache {
     }
   }
 
-  private static long weight(Derived derived) {
+  static long weight(Derived derived) {
     long weight = derived.changes().headers().length + 8L * ARRAY_OVERHEAD;
     for (byte[] shard : derived.changes().shards()) {
       weight += shard.length + ARRAY_OVERHEAD;

@@ -6,7 +6,6 @@ import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * The chunks that a node is reading for replays. A replay keeps a partition's chunks in order, so
@@ -19,7 +18,7 @@ public final class ReplayReads {
   private static final long TRAILING_NANOS = Duration.ofMillis(250).toNanos();
 
   /** The chunks that a replay has asked for ahead last it about three times as long. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final Host host;
   private final Loop loop;
@@ -43,20 +42,9 @@ public final class ReplayReads {
     }
   }
 
-  /**
-   * Starts a read. If it may be declined, that happens once it has taken too long.
-   *
-   * @param read is given a check that throws once it is declined, to run when it gets its thread
-   */
-  <T> CompletableFuture<T> start(
-      boolean mayDecline, Function<Runnable, CompletableFuture<T>> read) {
+  /** Watches a read that has begun. If it may be declined, that happens once it is too slow. */
+  <T> CompletableFuture<T> watch(boolean mayDecline, CompletableFuture<T> reading) {
     CompletableFuture<T> answer = new CompletableFuture<>();
-    CompletableFuture<T> reading =
-        read.apply(() -> {
-          if (answer.isDone()) {
-            throw refusal();
-          }
-        });
     long start = began();
     var _ =
         reading.whenComplete((result, failure) -> {

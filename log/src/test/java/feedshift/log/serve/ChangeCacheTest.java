@@ -56,19 +56,13 @@ class ChangeCacheTest {
     Place end = new Place(to, 0);
     var range = new ChangeCache.Range(0, new Place(from, 0), end, new Sharding(1, 0), null);
     var checksums = new LogApi.Checksums(0, 0);
-    return cache
-        .getFirstPart(
-            range,
-            Runnable::run,
-            () -> {
-              derivations++;
-              return new ChangeCache.Derived(
-                  end,
-                  new ChangeSet(new byte[bytes], new byte[0][]),
-                  new LogApi.Ends(checksums, checksums));
-            })
-        .join()
-        .reached()
-        .east();
+    ChangeCache.Derived derived = cache.getFirstPart(range);
+    if (derived == null) {
+      derivations++;
+      var changes = new ChangeSet(new byte[bytes], new byte[0][]);
+      derived = new ChangeCache.Derived(end, changes, new LogApi.Ends(checksums, checksums));
+      cache.put(range, derived);
+    }
+    return derived.reached().east();
   }
 }

@@ -7,15 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import feedshift.runtime.Refused;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ReplayReadsTest {
   private final SimWorld world = new SimWorld(1);
   private final CompletableFuture<String> disk = new CompletableFuture<>();
-  private final List<Runnable> checks = new ArrayList<>();
   private int declined;
   private final ReplayReads reads =
       new ReplayReads(world.host(0), world.host(0).newLoop("replays"), () -> declined++);
@@ -25,7 +22,6 @@ class ReplayReadsTest {
     CompletableFuture<String> answer = read(true);
     world.runFor(Duration.ofMillis(200));
     reads.declineIfTrailing();
-    checks.forEach(Runnable::run);
     disk.complete("chunk");
     world.runFor(Duration.ofSeconds(2));
 
@@ -44,7 +40,6 @@ class ReplayReadsTest {
     assertThat(answer.exceptionNow())
         .isInstanceOfSatisfying(
             Refused.class, why -> assertThat(why.reason()).isEqualTo(Refused.Reason.NOT_READY));
-    assertThatThrownBy(checks.getFirst()::run).isInstanceOf(Refused.class);
     assertThatThrownBy(reads::declineIfTrailing).as("its disk is still busy").isNotNull();
     assertThat(declined).isEqualTo(3);
 
@@ -72,11 +67,6 @@ class ReplayReadsTest {
   }
 
   private CompletableFuture<String> read(boolean mayDecline) {
-    return reads.start(
-        mayDecline,
-        requireAwaited -> {
-          checks.add(requireAwaited);
-          return disk;
-        });
+    return reads.watch(mayDecline, disk);
   }
 }

@@ -6,10 +6,12 @@ import feedshift.engine.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Walks one row of the directory from a column on, for only as long as the caller wants. */
 final class RowWalk {
   private final long row;
+  private final IntConsumer onRecords;
   private final List<Cells> runs = new ArrayList<>();
 
   /** The current cell's records, with siblings side by side. */
@@ -18,6 +20,12 @@ final class RowWalk {
   long column;
 
   RowWalk(Snapshot snapshot, Table table, long row, long firstColumn) {
+    this(snapshot, table, row, firstColumn, _ -> {});
+  }
+
+  /** {@code onRecords} hears how many each cell has. */
+  RowWalk(Snapshot snapshot, Table table, long row, long firstColumn, IntConsumer onRecords) {
+    this.onRecords = onRecords;
     this.row = row;
     for (Cells cells : snapshot.row(table, row)) {
       if (cells.column() >= firstColumn || (cells.seek(row, firstColumn) && cells.row() == row)) {
@@ -39,7 +47,12 @@ final class RowWalk {
         }
       }
     }
-    return !PostRecord.unite(records).isEmpty();
+    onRecords.accept(PostRecord.unite(records).size());
+    return !records.isEmpty();
+  }
+
+  boolean hasNext() {
+    return !runs.isEmpty();
   }
 
   long nextColumn() {

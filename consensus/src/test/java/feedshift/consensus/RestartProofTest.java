@@ -8,6 +8,7 @@ import feedshift.runtime.Handler;
 import feedshift.runtime.Host;
 import feedshift.runtime.Refused;
 import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimMachineMemory;
 import feedshift.simhost.SimWorld;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RestartProofTest {
@@ -140,7 +142,7 @@ class RestartProofTest {
     world.kill(2);
     group.write(10, 100);
     world.setLoss((_, _, method) -> method.equals(RaftApi.RECEIPT.name()));
-    world.call(0, 1, RaftApi.SURVEY, new RaftApi.Survey(TestGroup.ID, 0, 0, false));
+    world.call(0, 1, RaftApi.SURVEY, new RaftApi.Survey(TestGroup.ID, 0, false));
     world.runFor(Duration.ofMillis(100));
     world.kill(1);
 
@@ -224,8 +226,7 @@ class RestartProofTest {
           }
           return method.invoke(host, args);
         };
-    return (Host)
-        Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, forward);
+    return proxy(forward);
   }
 
   @Test
@@ -256,6 +257,109 @@ class RestartProofTest {
 
     group.write(10, 100);
     group.start(dead);
+    group.assertAllAgree();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50,true", "61,false"})
+  void aReceiptLapsesAfterAMinute(int secondsDown, boolean holds) {
+    world.kill(2);
+    group.write(10, 100);
+    world.runFor(Duration.ofMinutes(2));
+    world.kill(1);
+    world.runFor(Duration.ofSeconds(secondsDown));
+
+    assertThat(rejoins(1)).isEqualTo(holds);
+  }
+
+  /** Either the peer has heard a later stamp, or it has heard nothing for too long. */
+  @ParameterizedTest
+  @CsvSource({"2,0", "0,61"})
+  void memoryThatIsPutBackWithItsDiskProvesNothing(int secondsInTouch, int secondsCutOff) {
+    group.write(10, 100);
+    world.runFor(Duration.ofSeconds(2));
+    SimDisk.Snapshot disk = world.disk(1).snapshot();
+    SimMachineMemory memory = world.machineMemory(1).copy();
+    world.runFor(Duration.ofSeconds(secondsInTouch));
+    world.partition(new int[] {2}, TestGroup.MEMBERS);
+    group.write(10, 100);
+    world.runFor(Duration.ofSeconds(secondsCutOff));
+
+    world.kill(0);
+    world.kill(1);
+    world.heal();
+    world.disk(1).restore(disk);
+    world.machineMemory(1).restore(memory);
+    group.adapter = host -> withClockBehind(host, Duration.ofSeconds(secondsCutOff));
+    assertThat(rejoins(1)).isFalse();
+  }
+
+  /** A snapshot brings its machine's clock back too. */
+  private static Host withClockBehind(Host host, Duration behind) {
+    return proxy((_, method, args) ->
+        method.getName().equals("nanoTime")
+            ? (Object) (host.nanoTime() - behind.toNanos())
+            : method.invoke(host, args));
+  }
+
+  private static Host proxy(InvocationHandler handler) {
+    return (Host)
+        Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, handler);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProofIsKeptAgainAfterTheMemoryWasFullOrCleared(boolean wasFull) {
+    world.kill(1);
+    world.machineMemory(1).setFull(wasFull);
+    assertThat(rejoins(1)).isTrue();
+    world.machineMemory(1).setFull(false);
+    world.machineMemory(1).restore(new SimMachineMemory());
+    world.runFor(Duration.ofSeconds(2));
+    world.kill(2);
+    group.write(10, 100);
+    world.kill(1);
+
+    assertThat(rejoins(1)).isTrue();
+  }
+
+  /**
+   * The disk is newer than that proof's mark, but the proof is not the last one that it has had.
+   */
+  @Test
+  void aProofThatWasLeftOnAnEarlierComputerDoesNotRuleOutALaterOne() {
+    group.write(10, 100);
+    SimMachineMemory firstComputer = world.machineMemory(1).copy();
+    world.powerLoss(1);
+    assertThat(rejoins(1)).isTrue();
+    world.kill(0);
+    world.kill(2);
+    world.kill(1);
+    assertThat(rejoins(1)).isFalse();
+    assertThat(status(1).mayHaveProofElsewhere()).isFalse();
+
+    world.kill(1);
+    world.machineMemory(1).restore(firstComputer);
+    assertThat(rejoins(1)).isFalse();
+    assertThat(status(1).mayHaveProofElsewhere()).isTrue();
+  }
+
+  @Test
+  void aLeaderKeepsItsProofWhenAFailedSyncCostsItsLastEntries() {
+    world.kill(2);
+    group.write(10, 100);
+    int leader = group.leader().node;
+    world.disk(leader).failNextSync(group.segments(leader).getLast());
+    world.pause(1 - leader);
+    group.leader().offer(100);
+    world.runFor(Duration.ofMillis(700));
+    assertThat(group.members[leader].log.isCurrent()).isFalse();
+    world.kill(leader);
+    world.resume(1 - leader);
+
+    assertThat(rejoins(leader)).isTrue();
+    group.write(10, 100);
+    group.start(2);
     group.assertAllAgree();
   }
 

@@ -9,6 +9,9 @@ public interface MachineMemory {
   interface Cells {
     /** Makes no system call, and cannot fail. A crash may leave only some of the numbers set. */
     void set(long[] numbers);
+
+    /** False if nothing has their name any more. */
+    boolean areKept();
   }
 
   /** Keeps so many zeros under a name, or throws {@link java.io.UncheckedIOException}. */

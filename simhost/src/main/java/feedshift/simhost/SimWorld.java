@@ -176,7 +176,7 @@ public final class SimWorld {
     return disks.computeIfAbsent(node, _ -> new SimDisk());
   }
 
-  SimMachineMemory machineMemory(int node) {
+  public SimMachineMemory machineMemory(int node) {
     return machineMemories.computeIfAbsent(node, _ -> new SimMachineMemory());
   }
 

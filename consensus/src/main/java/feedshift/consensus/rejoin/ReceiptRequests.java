@@ -66,6 +66,7 @@ public final class ReceiptRequests {
     if (!holdsSeat.getAsBoolean()) {
       return;
     }
+    proof.renew();
     long start = proof.start();
     int restartsBefore = restarts.getOrDefault(peer, 0);
     group
@@ -73,7 +74,7 @@ public final class ReceiptRequests {
         .call(
             peer,
             RaftApi.RECEIPT,
-            new RaftApi.AskReceipt(group.id(), start),
+            new RaftApi.AskReceipt(group.id(), start, proof.stamp()),
             PERIOD,
             receipt -> {
               if (start == proof.start() && restartsBefore == restarts.getOrDefault(peer, 0)) {
@@ -97,7 +98,7 @@ public final class ReceiptRequests {
         .call(
             peer,
             RaftApi.RECEIPT,
-            new RaftApi.AskReceipt(group.id(), 0),
+            new RaftApi.AskReceipt(group.id(), 0, 0),
             SEAT_PATIENCE,
             receipt -> given.complete(receipt.number()),
             _ -> given.complete(0L));

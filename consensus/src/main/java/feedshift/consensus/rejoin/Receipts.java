@@ -1,39 +1,55 @@
 package feedshift.consensus.rejoin;
 
+import feedshift.consensus.group.Group;
+import feedshift.consensus.replica.RestartProof;
+import feedshift.consensus.wire.RaftApi;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 
 /**
- * The receipts that a replica has given to its peers, for their {@code RestartProof}s. They stay in
+ * The receipts that a replica has given to its peers, for their {@link RestartProof}s. They stay in
  * memory, because this replica's disk may go back too.
  */
 public final class Receipts {
-  /** {@code start} is the one that it is for, or 0 until one has claimed it. */
-  private record Receipt(long number, long start) {}
+  /**
+   * @param start the one that it is for, or 0 until one has claimed it
+   * @param stamp that of the last request, by the peer's clock
+   * @param givenAt when that request came, by this machine's clock
+   */
+  private record Receipt(long number, long start, long stamp, long givenAt) {}
 
+  private final Group group;
   private final Map<Integer, Receipt> byPeer = new HashMap<>();
 
+  public Receipts(Group group) {
+    this.group = group;
+  }
+
   /** A start keeps the receipt that it has, so a crash before this answer costs it nothing. */
-  public long issueTo(int peer, long start, RandomGenerator random) {
+  public long issueTo(int peer, RaftApi.AskReceipt asked) {
     Receipt held = byPeer.get(peer);
-    if (held == null || start == 0 || held.start() != start) {
-      held = new Receipt(random.nextLong() | 1, start);
-      byPeer.put(peer, held);
-    }
-    return held.number();
+    long number =
+        held != null && asked.start() != 0 && held.start() == asked.start()
+            ? held.number()
+            : group.loop().random().nextLong() | 1;
+    byPeer.put(peer, new Receipt(number, asked.start(), asked.stamp(), group.millis()));
+    return number;
   }
 
   /**
    * The peer's receipt, or 0. Any other start spends it, since that one may make promises which the
-   * first one's machine does not know of.
+   * first one's machine does not know of. So does an older stamp, whose memory was put back.
    */
-  public long claim(int peer, long start) {
+  public long claim(int peer, RaftApi.Survey survey) {
     Receipt held = byPeer.remove(peer);
-    if (held == null || start == 0 || (held.start() != 0 && held.start() != start)) {
+    long start = survey.start();
+    if (held == null
+        || start == 0
+        || (held.start() != 0 && (held.start() != start || survey.stamp() < held.stamp()))
+        || RestartProof.hasLapsed(held.givenAt(), group)) {
       return 0;
     }
-    byPeer.put(peer, new Receipt(held.number(), start));
+    byPeer.put(peer, new Receipt(held.number(), start, held.stamp(), held.givenAt()));
     return held.number();
   }
 }

@@ -17,10 +17,17 @@ import org.slf4j.LoggerFactory;
  * The proof that a restarted replica has forgotten no promise, kept in its machine's memory. Its
  * <b>mark</b> is the ballot and the last entry, and shows that the disk is not older than the last
  * process here. A peer's <b>receipt</b> shows that no process elsewhere has held the seat since.
- * See journal/crash-beside-a-dead-machine.md.
+ * Receipts lapse, so that a replacement can outlast those of the machine that it replaces. See
+ * journal/crash-beside-a-dead-machine.md.
  */
 public final class RestartProof {
   private static final Logger LOG = LoggerFactory.getLogger(RestartProof.class);
+
+  /** A receipt lapses this long after it was last asked for, by either machine's clock. */
+  private static final long RECEIPT_MILLIS = 60_000;
+
+  /** The margin is for clocks that run at different rates. */
+  private static final long SURELY_LAPSED_MILLIS = RECEIPT_MILLIS + RECEIPT_MILLIS / 20;
 
   private static final int START = 0;
   private static final int FIRST_RECEIPT = 1;
@@ -29,15 +36,19 @@ public final class RestartProof {
   private static final int VOTE = 5;
   private static final int LAST_INDEX = 6;
   private static final int FINGERPRINT = 7;
+  private static final int STAMP = 8;
 
   /** A crash in the middle of a change then leaves no proof. */
-  private static final int CHECK = 8;
+  private static final int CHECK = 9;
 
   private final Group group;
   private final SegmentLog log;
   private final Ballot ballot;
   private final long[] numbers = new long[CHECK + 1];
-  private final MachineMemory.Cells cells;
+  private final String name;
+  private final long openedAt;
+  private MachineMemory.@Nullable Cells cells;
+  private boolean hasWarned;
 
   /** Takes over what the last process left. */
   public RestartProof(Group group, SegmentLog log, Ballot ballot) {
@@ -45,13 +56,15 @@ public final class RestartProof {
     this.log = log;
     this.ballot = ballot;
     // Earlier releases left their receipts under this name, and those must be spent too.
-    String name = "clean-stop-" + group.id();
+    name = "clean-stop-" + group.id();
     long[] left = group.host().machineMemory().take(name);
-    if (left.length == numbers.length && left[CHECK] == checkOf(left)) {
+    if (left.length == numbers.length
+        && left[CHECK] == checkOf(left)
+        && left[START] == ballot.start()) {
       System.arraycopy(left, 0, numbers, 0, left.length);
     }
-    cells = keep(name);
-    save();
+    openedAt = group.millis();
+    keepInMemory();
   }
 
   /** Keeps the proof only if the disk holds all that it marks. Call before the disk is changed. */
@@ -71,12 +84,24 @@ public final class RestartProof {
         && mark[FINGERPRINT] == Fingerprint.of(log, index).value();
   }
 
-  private MachineMemory.Cells keep(String name) {
+  /** The memory may have been full at the last try, or someone may have cleared it since. */
+  private void keepInMemory() {
+    if (cells != null && cells.areKept()) {
+      return;
+    }
+    cells = null;
     try {
-      return group.host().machineMemory().keep(name, numbers.length);
+      cells = group.host().machineMemory().keep(name, numbers.length);
+      hasWarned = false;
+      save();
     } catch (UncheckedIOException e) {
-      LOG.warn("{} will need both other members at its next start: {}", group, e.getMessage());
-      return _ -> {};
+      if (!hasWarned) {
+        LOG.warn(
+            "{} cannot keep its restart proof for now, and without that a start needs both other members: {}",
+            group,
+            e.getMessage());
+      }
+      hasWarned = true;
     }
   }
 
@@ -85,20 +110,55 @@ public final class RestartProof {
     return numbers[START];
   }
 
+  /** When the replica last asked for receipts, by its machine's clock. */
+  public long stamp() {
+    return numbers[STAMP];
+  }
+
+  /** Call before asking for receipts. Those that have lapsed stay so. */
+  public void renew() {
+    if (hasLapsed(stamp(), group)) {
+      Arrays.fill(numbers, FIRST_RECEIPT, FIRST_RECEIPT + 2, 0);
+    }
+    numbers[STAMP] = group.millis();
+    keepInMemory();
+    save();
+  }
+
+  public static boolean hasLapsed(long since, Group group) {
+    long age = group.millis() - since;
+    return age < 0 || age >= RECEIPT_MILLIS;
+  }
+
+  /**
+   * Whether the seat's last process may have run on another computer with this address, and have
+   * left receipts there that still hold. A reboot looks the same.
+   */
+  public boolean mayBeElsewhere() {
+    return start() == 0 && !ballot.isNewHere() && group.millis() - openedAt < SURELY_LAPSED_MILLIS;
+  }
+
   public boolean hasReceipt() {
     return numbers[FIRST_RECEIPT] != 0 || numbers[FIRST_RECEIPT + 1] != 0;
   }
 
   public boolean isHonouredBy(long peersReceipt) {
     return peersReceipt != 0
+        && !hasLapsed(stamp(), group)
         && (peersReceipt == numbers[FIRST_RECEIPT] || peersReceipt == numbers[FIRST_RECEIPT + 1]);
   }
 
-  /** Marks the disk as it is, once that holds every promise of the seat. */
+  /** Stores the ballot with this proof's start, so that no earlier start's proof fits the disk. */
+  public void enterDurably(int term, int vote) {
+    ballot.enterDurably(term, vote, start() != 0 ? start() : group.loop().random().nextLong() | 1);
+  }
+
+  /**
+   * Marks the disk as it is after {@link #enterDurably}, once it holds every promise of the seat.
+   */
   public void begin() {
-    if (start() == 0) {
-      numbers[START] = group.loop().random().nextLong() | 1;
-    }
+    numbers[START] = ballot.start();
+    renew();
     mark(Fingerprint.of(log, log.last().index()));
   }
 
@@ -108,6 +168,16 @@ public final class RestartProof {
       mark(Fingerprint.of(log, appended));
     } else if (numbers[TERM] != ballot.term() || numbers[VOTE] != ballot.vote()) {
       mark(new Fingerprint(numbers[LAST_INDEX], numbers[FINGERPRINT]));
+    }
+  }
+
+  /**
+   * Call when a failure takes the replica out of Raft. The log will drop what it has not synced,
+   * and a leader has marked such entries, although it has not counted them as its own.
+   */
+  public void markSynced() {
+    if (log.synced() < numbers[LAST_INDEX]) {
+      mark(Fingerprint.of(log, log.synced()));
     }
   }
 
@@ -134,7 +204,9 @@ public final class RestartProof {
 
   private void save() {
     numbers[CHECK] = checkOf(numbers);
-    cells.set(numbers);
+    if (cells != null) {
+      cells.set(numbers);
+    }
   }
 
   private static long checkOf(long[] numbers) {

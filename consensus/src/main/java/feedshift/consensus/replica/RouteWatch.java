@@ -43,7 +43,7 @@ public final class RouteWatch {
         .call(
             nodes[turn],
             RaftApi.SURVEY,
-            new RaftApi.Survey(group.id(), 0, 0, true),
+            new RaftApi.Survey(group.id(), 0, true),
             TIMEOUT,
             _ -> unanswered = 0,
             refusal -> {

@@ -157,8 +157,11 @@ public final class RaftApi {
       boolean isUpgraded,
       boolean readsAllEntries) {}
 
-  /** With a {@code start} of 0, the receipt is for the next start that claims it. */
-  public record AskReceipt(int group, long start) {}
+  /**
+   * With a {@code start} of 0, the receipt is for the next start that claims it. {@code stamp} is
+   * the caller's {@link RestartProof#stamp}.
+   */
+  public record AskReceipt(int group, long start, long stamp) {}
 
   public record Receipt(long number) {}
 
@@ -167,11 +170,18 @@ public final class RaftApi {
    *
    * @param start the caller's {@link RestartProof#start}
    * @param readsAllEntries always true, for release 0.9.3
+   * @param stamp the caller's {@link RestartProof#stamp}
    */
   public record Survey(
-      int group, long committed, long start, boolean readsAllEntries, boolean remembersPromises) {
-    public Survey(int group, long committed, long start, boolean remembersPromises) {
-      this(group, committed, start, true, remembersPromises);
+      int group,
+      long committed,
+      long start,
+      boolean readsAllEntries,
+      boolean remembersPromises,
+      long stamp) {
+    /** From a caller that has no restart proof. */
+    public Survey(int group, long committed, boolean remembersPromises) {
+      this(group, committed, 0, true, remembersPromises, 0);
     }
   }
 
@@ -209,6 +219,8 @@ public final class RaftApi {
    * @param givenUp see {@link FoundEntries#givenUp}
    * @param wasInStoppedGroup see {@code StoppedGroupMark}
    * @param isShort whether {@link ReplicatedLog.Listener#isShort} holds for its whole log
+   * @param isNewHere see {@code Ballot.isNewHere}
+   * @param mayHaveProofElsewhere see {@link RestartProof#mayBeElsewhere}
    */
   public record Status(
       Standing standing,
@@ -223,7 +235,9 @@ public final class RaftApi {
       boolean hasStopped,
       @Nullable Position givenUp,
       boolean wasInStoppedGroup,
-      boolean isShort) {
+      boolean isShort,
+      boolean isNewHere,
+      boolean mayHaveProofElsewhere) {
     public static final Status OF_EMPTY_DISK =
         new Status(
             Standing.RESTARTED,
@@ -238,6 +252,8 @@ public final class RaftApi {
             false,
             null,
             false,
+            false,
+            true,
             false);
 
     public boolean isOfOtherLineageThan(long other) {

@@ -17,6 +17,9 @@ final class Machine {
   /** Whether this process stored the record that shuts a member out. */
   boolean sawShutOut;
 
+  /** Whether this process has waited outside Raft for longer than a receipt lasts. */
+  boolean hasWaited;
+
   /** Only the model knows this. It lasts until the replica has rejoined. */
   boolean hasLostData;
 
@@ -27,7 +30,7 @@ final class Machine {
   }
 
   static Machine founding(int seat) {
-    Disk disk = Disk.EMPTY.withBallot(1, seat < 2);
+    Disk disk = Disk.EMPTY.withBallot(1, seat < 2).withStart(seat == 0 ? 1 : 0);
     Machine machine = new Machine(seat, disk, Memory.EMPTY);
     if (seat == 0) {
       machine.leads = true;
@@ -51,6 +54,7 @@ final class Machine {
     copy.isRestarted = isRestarted;
     copy.leads = leads;
     copy.sawShutOut = sawShutOut;
+    copy.hasWaited = hasWaited;
     copy.hasLostData = hasLostData;
     return copy;
   }
@@ -70,14 +74,16 @@ final class Machine {
     isRestarted = true;
     leads = false;
     sawShutOut = false;
+    hasWaited = false;
   }
 
-  void enter(Disk adopted, int newStart) {
+  void enter(Disk adopted, int newStart, boolean storesStart) {
     if (seat == 0 && memory.start() == 0) {
       memory = new Memory(newStart, adopted, BySeat.ZEROS);
     }
-    promise(adopted);
+    promise(storesStart ? adopted.withStart(memory.start()) : adopted);
     isRestarted = false;
+    hasWaited = false;
     hasLostData = false;
   }
 
@@ -90,11 +96,13 @@ final class Machine {
         && isRestarted == other.isRestarted
         && leads == other.leads
         && sawShutOut == other.sawShutOut
+        && hasWaited == other.hasWaited
         && hasLostData == other.hasLostData;
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(disk, memory, receiptFor, isRestarted, leads, sawShutOut, hasLostData);
+    return Objects.hash(
+        disk, memory, receiptFor, isRestarted, leads, sawShutOut, hasWaited, hasLostData);
   }
 }

@@ -24,6 +24,10 @@ record Memory(int start, Disk mark, BySeat givers) {
     return new Memory(start, mark, givers.with(seat, machine + 1));
   }
 
+  Memory lapsed() {
+    return new Memory(start, mark, BySeat.ZEROS);
+  }
+
   Memory withoutReceiptOf(int seat) {
     return new Memory(start, mark, givers.with(seat, 0));
   }

@@ -16,6 +16,9 @@ import java.util.function.Predicate;
  * or cut off is one that takes no steps. Machines 0 to 2 hold the seats, and machine 3 can replace
  * machine 1, which keeps running. Machine 0 has a backup, and a second computer to start on. Only
  * its memory is followed. The other disks never go back, so they may pass any check of it.
+ *
+ * <p>Time passes in one step only, in which a process waits out the other computer's receipts. At
+ * all other times receipts may last, which leaves every run that a lapse would cut short.
  */
 final class RestartModel {
   /** When one peer's answer is enough for a restarted replica. */
@@ -26,6 +29,13 @@ final class RestartModel {
     THIRD_IS_SHUT_OUT,
     /** The disk holds what the machine's memory marks, and the peer honours its receipt. */
     MARK_AND_RECEIPT,
+    /**
+     * The product's rule. Receipts also lapse, and a replacement does not join until a member
+     * without a proof has waited for that. The disk must name the proof's start.
+     */
+    LAPSING_RECEIPT,
+    /** The same, but any proof whose mark is on the disk spares the wait. */
+    LAPSE_WITHOUT_START_ON_DISK,
     MARK_ALONE,
     RECEIPT_ALONE,
     /** As {@link #MARK_AND_RECEIPT}, but a receipt is kept when its giver's seat starts anew. */
@@ -33,7 +43,12 @@ final class RestartModel {
   }
 
   record Limits(
-      int terms, int entries, int crashes, boolean mayReplace, boolean hasOtherComputer) {}
+      int terms,
+      int entries,
+      int crashes,
+      boolean mayReplace,
+      boolean hasOtherComputer,
+      boolean mayResumeSnapshot) {}
 
   /** The steps to the state that was sought, if there is one, and how many states were visited. */
   record Outcome(Optional<List<String>> steps, int states) {}
@@ -93,10 +108,42 @@ final class RestartModel {
       next.backup = world.at(0).disk;
       out.accept("back up 0", next);
     }
+    if (receiptsLapse() && mayRunElsewhere(world.at(0))) {
+      World next = world.copy();
+      next.at(0).hasWaited = true;
+      next.otherComputer = world.otherComputer.lapsed();
+      out.accept("0 waits", next);
+    }
+    if (limits.mayResumeSnapshot()) {
+      takeOrResumeSnapshot(world, out);
+    }
     if (limits.mayReplace() && world.machines.size() == SEATS && world.mayLoseDiskOf(REPLACED)) {
       World next = world.copy();
       next.machines.add(Machine.replacing(REPLACED));
       out.accept(NEWCOMER + " replaces " + REPLACED, next);
+    }
+  }
+
+  private boolean storesStart() {
+    return rule == Rule.LAPSING_RECEIPT;
+  }
+
+  private boolean receiptsLapse() {
+    return rule == Rule.LAPSING_RECEIPT || rule == Rule.LAPSE_WITHOUT_START_ON_DISK;
+  }
+
+  private static boolean mayRunElsewhere(Machine machine) {
+    return machine.isRestarted && machine.memory.start() == 0 && !machine.hasWaited;
+  }
+
+  private void takeOrResumeSnapshot(World world, BiConsumer<String, World> out) {
+    World next = world.copy();
+    if (world.snapshot == null) {
+      next.snapshot = world.at(0).copy();
+      out.accept("take a snapshot of 0", next);
+    } else if (world.mayLoseDiskOf(0)) {
+      next.machines.set(0, world.snapshot.copy());
+      out.accept("0 is resumed from its snapshot", next);
     }
   }
 
@@ -212,7 +259,8 @@ final class RestartModel {
   private World restarted(World world, int machine, Disk disk, Memory memory) {
     World next = world.copy();
     next.crashes++;
-    boolean keepsMemory = rule == Rule.RECEIPT_ALONE || memory.isHeldBy(disk);
+    boolean isOfDisk = !storesStart() || memory.start() == disk.start();
+    boolean keepsMemory = rule == Rule.RECEIPT_ALONE || (memory.isHeldBy(disk) && isOfDisk);
     next.at(machine).restart(disk, keepsMemory ? memory : Memory.EMPTY);
     return next;
   }
@@ -227,7 +275,11 @@ final class RestartModel {
           case ALWAYS -> true;
           case THIRD_IS_SHUT_OUT -> other.sawShutOut && other.disk.shutOut() != self.seat;
           case MARK_ALONE -> machine == 0 ? start != 0 : !self.hasLostData;
-          case MARK_AND_RECEIPT, RECEIPT_ALONE, RECEIPT_OUTLASTS_ITS_GIVER ->
+          case MARK_AND_RECEIPT,
+              LAPSING_RECEIPT,
+              LAPSE_WITHOUT_START_ON_DISK,
+              RECEIPT_ALONE,
+              RECEIPT_OUTLASTS_ITS_GIVER ->
               machine == 0
                   ? other.receiptFor == start && self.memory.hasReceiptOf(other.seat, peer)
                   : !self.hasLostData;
@@ -244,13 +296,20 @@ final class RestartModel {
       Log better = other.disk.log().isAfter(disk.log()) ? other.disk.log() : disk.log();
       boolean keepsTerm = better.lastTerm() <= disk.term();
       next.enter(
-          machine, (keepsTerm ? disk : disk.withBallot(better.lastTerm(), false)).withLog(better));
+          machine,
+          (keepsTerm ? disk : disk.withBallot(better.lastTerm(), false)).withLog(better),
+          storesStart());
     }
     out.accept(machine + " rejoins with " + peer + " alone", next);
   }
 
   private void rejoinWithBoth(
       World world, int machine, int one, int two, BiConsumer<String, World> out) {
+    boolean meetsNewcomer =
+        List.of(machine, one, two).contains(NEWCOMER) && world.at(NEWCOMER).disk.term() == 0;
+    if (receiptsLapse() && meetsNewcomer && mayRunElsewhere(world.at(0))) {
+      return;
+    }
     World next = surveyed(surveyed(world, machine, one), machine, two);
     enterAsAfterALoss(next, machine, one, two);
     if (next.at(machine).disk.term() <= limits.terms()) {
@@ -259,7 +318,7 @@ final class RestartModel {
   }
 
   /** It follows a leader of the highest term, or takes the best log and a term above all. */
-  private static void enterAsAfterALoss(World world, int machine, int... peers) {
+  private void enterAsAfterALoss(World world, int machine, int... peers) {
     Disk own = world.at(machine).disk;
     Disk best = own;
     int highest = own.term();
@@ -282,7 +341,7 @@ final class RestartModel {
     for (int peer : peers) {
       shutOut = world.at(peer).sawShutOut ? world.at(peer).disk.shutOut() : shutOut;
     }
-    world.enter(machine, entered.withLog(best.log()).withShutOut(shutOut));
+    world.enter(machine, entered.withLog(best.log()).withShutOut(shutOut), storesStart());
   }
 
   /** The two share what they know of the replacement, and end the receipts that no longer hold. */

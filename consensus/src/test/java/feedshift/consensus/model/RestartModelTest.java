@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.consensus.model.RestartModel.Limits;
 import feedshift.consensus.model.RestartModel.Outcome;
 import feedshift.consensus.model.RestartModel.Rule;
-import feedshift.simhost.KnownIssue;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** journal/crash-beside-a-dead-machine.md has the results of larger searches. */
 class RestartModelTest {
@@ -20,35 +20,77 @@ class RestartModelTest {
           Integer.getInteger("entries", 2),
           Integer.getInteger("crashes", 1),
           !Boolean.getBoolean("no.replacement"),
-          !Boolean.getBoolean("no.other.computer"));
+          !Boolean.getBoolean("no.other.computer"),
+          false);
 
-  private static Outcome findLoss(Rule rule) {
-    return new RestartModel(rule, LIMITS).find(world -> world.hasLostACommit);
+  private static Outcome findLoss(Rule rule, Limits limits) {
+    return new RestartModel(rule, limits).find(world -> world.hasLostACommit);
   }
 
   @Test
   void noRunOfTheProductsRuleLosesACommit() {
-    Outcome outcome = findLoss(Rule.MARK_AND_RECEIPT);
+    Outcome outcome = findLoss(Rule.LAPSING_RECEIPT, LIMITS);
 
     assertThat(outcome.steps()).isEmpty();
     assertThat(outcome.states()).isGreaterThan(100_000);
   }
 
-  /** An open bug: the first computer's memory cannot know what the node promised on the second. */
+  /** The first computer's memory cannot know what the node has promised on the second. */
   @Test
-  @ExpectedToFail(withExceptions = KnownIssue.class)
-  void aNodeThatReturnsFromAnotherComputerWithAnOldDiskLosesNoCommit() {
-    Outcome outcome =
-        new RestartModel(Rule.MARK_AND_RECEIPT, new Limits(2, 2, 2, true, true))
-            .find(world -> world.hasLostACommit);
+  void aNodeThatReturnsFromAnotherComputerWithAnOldDiskFormsNoSecondMajority() {
+    assertThat(findTwoMajorities(Rule.LAPSING_RECEIPT).steps()).isEmpty();
+    assertThat(findTwoMajorities(Rule.MARK_AND_RECEIPT).steps()).isPresent();
+  }
 
-    KnownIssue.unless(outcome.steps().isEmpty(), "it pairs up with the replaced machine");
+  @Test
+  @EnabledIfSystemProperty(named = "crashes", matches = "3", disabledReason = "it takes 20 s")
+  void aProofOfAnEarlierStartMustNotSpareTheWait() {
+    Limits limits = new Limits(3, 0, 3, true, true, false);
+
+    assertThat(
+            new RestartModel(Rule.LAPSE_WITHOUT_START_ON_DISK, limits)
+                .find(World::hasTwoMajorities)
+                .steps())
+        .isPresent();
+  }
+
+  /** Entries play no part in this, and without them the search is much smaller. */
+  private static Outcome findTwoMajorities(Rule rule) {
+    return new RestartModel(rule, new Limits(2, 0, 2, true, true, false))
+        .find(World::hasTwoMajorities);
+  }
+
+  /** No process restarts in these runs, so it does not matter what a restart must prove. */
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "LAPSING_RECEIPT"})
+  void aProcessThatIsResumedFromASnapshotLosesACommitUnderAnyRuleForRestarts(Rule rule) {
+    assertThat(findLoss(rule, new Limits(2, 2, 0, false, false, true)).steps()).isPresent();
+  }
+
+  /**
+   * Two members that have only stood still must go on without the third. They are bit for bit the
+   * same as two of which one went back, after it had saved an entry with the third.
+   */
+  @Test
+  void aResumedSnapshotBesideALaggingMemberLooksLikeAPause() {
+    World first = World.first();
+    Predicate<World> looksUntouched =
+        world -> world.at(0).equals(first.at(0)) && world.at(2).equals(first.at(2));
+    RestartModel model = new RestartModel(Rule.NEVER, new Limits(1, 1, 0, false, false, true));
+
+    assertThat(model.find(looksUntouched.and(world -> !world.committed.equals(Log.EMPTY))).steps())
+        .contains(
+            List.of(
+                "take a snapshot of 0",
+                "0 appends",
+                "1 follows 0",
+                "0 is resumed from its snapshot"));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"MARK_ALONE", "RECEIPT_ALONE", "RECEIPT_OUTLASTS_ITS_GIVER"})
   void everyPartOfThatRuleIsNeeded(Rule weaker) {
-    assertThat(findLoss(weaker).steps()).isPresent();
+    assertThat(findLoss(weaker, LIMITS).steps()).isPresent();
   }
 
   /** No rule can tell the two apart, and in the second only the dead member has a saved entry. */
@@ -62,7 +104,7 @@ class RestartModelTest {
                 && world.at(0).memory.equals(Memory.EMPTY)
                 && world.at(0).disk.equals(first.at(0).disk)
                 && world.at(2).disk.equals(first.at(2).disk);
-    RestartModel model = new RestartModel(Rule.NEVER, new Limits(1, 1, 2, false, false));
+    RestartModel model = new RestartModel(Rule.NEVER, new Limits(1, 1, 2, false, false, false));
 
     assertThat(model.find(looksUntouched.and(world -> world.written == 0)).steps()).isPresent();
     assertThat(model.find(looksUntouched.and(world -> !world.committed.equals(Log.EMPTY))).steps())

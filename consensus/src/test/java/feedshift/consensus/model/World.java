@@ -9,6 +9,9 @@ final class World {
   final List<Machine> machines = new ArrayList<>();
   Disk backup;
 
+  /** Machine 0 as it once ran, with its memory and its process. */
+  Machine snapshot;
+
   /** The memory of the computer that machine 0 does not run on now. */
   Memory otherComputer = Memory.EMPTY;
 
@@ -30,6 +33,7 @@ final class World {
     World copy = new World();
     machines.forEach(machine -> copy.machines.add(machine.copy()));
     copy.backup = backup;
+    copy.snapshot = snapshot;
     copy.otherComputer = otherComputer;
     copy.committed = committed;
     copy.hasLostACommit = hasLostACommit;
@@ -49,6 +53,11 @@ final class World {
         && !(two == 1 && at(one).disk.knowsOfReplacement());
   }
 
+  /** Machine 0 would work with the replaced machine, while machine 2 works with the new one. */
+  boolean hasTwoMajorities() {
+    return machines.size() > 3 && !at(3).isRestarted && !at(0).isRestarted && mayMeet(0, 1);
+  }
+
   /** A group survives one lost disk at a time. */
   boolean mayLoseDiskOf(int seat) {
     return machines.stream().noneMatch(machine -> machine.hasLostData && machine.seat != seat);
@@ -63,8 +72,8 @@ final class World {
   }
 
   /** Each crash has its own number, so no two starts of a seat draw the same one. */
-  void enter(int machine, Disk disk) {
-    at(machine).enter(disk, 2 + crashes);
+  void enter(int machine, Disk disk, boolean storesStart) {
+    at(machine).enter(disk, 2 + crashes, storesStart);
   }
 
   @Override
@@ -72,6 +81,7 @@ final class World {
     return any instanceof World other
         && machines.equals(other.machines)
         && Objects.equals(backup, other.backup)
+        && Objects.equals(snapshot, other.snapshot)
         && otherComputer.equals(other.otherComputer)
         && committed.equals(other.committed)
         && hasLostACommit == other.hasLostACommit
@@ -81,6 +91,6 @@ final class World {
 
   @Override
   public int hashCode() {
-    return Objects.hash(machines, backup, otherComputer, committed, written, crashes);
+    return Objects.hash(machines, backup, snapshot, otherComputer, committed, written, crashes);
   }
 }

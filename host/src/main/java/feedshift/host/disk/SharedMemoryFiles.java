@@ -26,6 +26,18 @@ public final class SharedMemoryFiles implements MachineMemory {
   private static final Path FOLDER = Path.of("/dev/shm");
   private static final int MOST_BYTES = 4096;
 
+  private record MappedCells(Path file, LongBuffer mapped) implements Cells {
+    @Override
+    public void set(long[] numbers) {
+      mapped.put(0, numbers);
+    }
+
+    @Override
+    public boolean areKept() {
+      return Files.exists(file);
+    }
+  }
+
   private final String cluster;
   private final int node;
 
@@ -51,7 +63,7 @@ public final class SharedMemoryFiles implements MachineMemory {
         // If the folder is full, this write fails, where a store into the mapping would crash.
         channel.write(ByteBuffer.allocate(count * Long.BYTES));
         LongBuffer mapped = channel.map(MapMode.READ_WRITE, 0, channel.size()).asLongBuffer();
-        return numbers -> mapped.put(0, numbers);
+        return new MappedCells(file, mapped);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,0 +1,27 @@
+# Memory that was put back passed the restart proof
+
+## Found by
+
+An independent test of the journal's leads, by a model.
+
+## How it showed
+
+A machine got back an earlier disk together with its files in `/dev/shm`. It joined a member that had been cut off, and the two went on without ten saved events, and took a rival for one.
+
+## Cause
+
+The proof's mark went back with the disk, and the peer's receipt said nothing of when it was given.
+
+## Fix
+
+The peer remembers the stamp of the last request for its receipt. It refuses a proof with an older stamp, and any proof after a minute of silence.
+
+That leaves a copy that is under a minute old, if the peer was cut off at the very moment of the copy. It also leaves a process that is resumed with its memory. [Neither can be told from an ordinary fault](../lapsing-receipts.md#a-snapshot-with-memory), and the guarantees name the case.
+
+## Cost
+
+Eight bytes in each request for a receipt.
+
+## Test
+
+`RestartProofTest.memoryThatIsPutBackWithItsDiskProvesNothing` and `faults/replicas/restored_restart_proof_forgets_saved_events.py`. `RestartModelTest` checks the proof for what is left.

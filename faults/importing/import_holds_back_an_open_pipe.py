@@ -69,8 +69,7 @@ def body(bin, control):
                     process.stdin.write(lines(4, [written]))
                     time.sleep(0.01)
             except BrokenPipeError:
-                # The pipe may close between a write and the read that would have taken it.
-                checks["a writer that goes on is told by a failed write"] = ending(process)[0] == 143 and written - saved(4) in (0, 1)
+                checks["a writer that goes on is told by a failed write"] = ending(process)[0] == 143 and saved(4) == written
         os.mkfifo(d.top + "/pipe")
         with importing(d.top + "/pipe") as process, open(d.top + "/pipe", "wb", buffering=0) as pipe:
             pipe.write(lines(5, [1]))

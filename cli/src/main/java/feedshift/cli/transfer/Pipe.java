@@ -36,14 +36,17 @@ final class Pipe extends InputStream {
 
   private final BlockingQueue<ByteBuffer> chunks = new LinkedBlockingQueue<>();
   private final Semaphore room = new Semaphore(CHUNKS_AHEAD);
+  private final Path path;
   private final Thread pump;
   private volatile @Nullable FileChannel channel;
   private volatile @Nullable IOException failure;
+  private volatile boolean isSealing;
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private boolean hasEnded;
 
   Pipe(Path path) {
-    pump = Thread.ofPlatform().daemon().name("pipe").start(() -> pump(path));
+    this.path = path;
+    pump = Thread.ofPlatform().daemon().name("pipe").start(this::pump);
   }
 
   /** Whether a read would return at once. It waits for that until a time of System.nanoTime. */
@@ -56,11 +59,13 @@ final class Pipe extends InputStream {
    *
    * @param drains whether to take what the writer has written so far
    */
-  void end(boolean drains) {
+  synchronized void end(boolean drains) {
     try {
       if (drains) {
         room.release(CHUNKS_IN_GRACE);
-        pump.join(GRACE);
+        if (!pump.join(GRACE) && channel != null) {
+          closeAndTakeRest();
+        }
       }
       close();
       pump.join(GRACE);
@@ -72,6 +77,17 @@ final class Pipe extends InputStream {
     }
     // The thread may still wait for a named pipe's first writer.
     chunks.add(END);
+  }
+
+  private void closeAndTakeRest() throws IOException, InterruptedException {
+    try (PipeSeal seal = PipeSeal.hold(path)) {
+      if (seal != null) {
+        isSealing = true;
+        close();
+        pump.join();
+        seal.takeRest(rest -> chunks.add(ByteBuffer.wrap(rest)));
+      }
+    }
   }
 
   @Override
@@ -122,7 +138,7 @@ final class Pipe extends InputStream {
     }
   }
 
-  private void pump(Path path) {
+  private void pump() {
     try (FileInputStream in =
         path.equals(InputFile.STANDARD_INPUT)
             ? new FileInputStream(FileDescriptor.in)
@@ -140,7 +156,9 @@ final class Pipe extends InputStream {
     } catch (IOException e) {
       failure = e;
     } finally {
-      chunks.add(END);
+      if (!isSealing) {
+        chunks.add(END);
+      }
     }
   }
 }

@@ -51,6 +51,18 @@ export class Checks {
     return Promise.any(ready).catch(() => undefined);
   }
 
+  /** Whether one has answered since it failed. It asks the others, at most twice a second. */
+  isAnyKnownToBeReady(): boolean {
+    for (const gateway of this.near) {
+      gateway.renewShun();
+      const askedAt = this.probes.get(gateway)?.beganAt ?? -Infinity;
+      if (gateway.isShunned && performance.now() - askedAt > PATIENCE_MS) {
+        this.probe(gateway);
+      }
+    }
+    return this.near.some((gateway) => !gateway.isShunned);
+  }
+
   private probe(gateway: Gateway): Probe {
     const last = this.probes.get(gateway);
     if (last?.isOpen) {

@@ -19,14 +19,31 @@ export class HeldToken {
     return held && held.toString() === token ? held : new HeldToken(token);
   }
 
-  renewed(text: string): HeldToken {
-    return new HeldToken(text, this.holder);
+  /**
+   * With a newer text in the place of an older one that it includes. Any other parts stay, joined
+   * with dots, until a gateway makes one token of them.
+   */
+  renewed(older: string, newer: string): HeldToken {
+    if (this.text === older) {
+      return new HeldToken(newer, this.holder);
+    }
+    const replaced = partsOf(older);
+    const others = partsOf(this.text).filter((part) => !replaced.includes(part));
+    return new HeldToken([...new Set([...others, ...partsOf(newer)])].join("."), this.holder);
+  }
+
+  get parts(): number {
+    return partsOf(this.text).length;
   }
 
   toString(): string {
     const { text, holder } = this;
     return holder === undefined || text === "" ? text : `${text}.${markOf(BigInt(holder))}`;
   }
+}
+
+function partsOf(text: string): string[] {
+  return text.split(".").filter((part) => part !== "");
 }
 
 /** The actor takes the place of the history, whose bit 31 must be clear. */

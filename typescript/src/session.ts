@@ -21,7 +21,7 @@ import type {
   WatchedCounters,
 } from "./types.js";
 import { Users } from "./users.js";
-import { watch } from "./watch.js";
+import { type WatchedSession, watch } from "./watch.js";
 import { MAX_EVENTS } from "./write-size.js";
 
 export interface SessionOptions {
@@ -38,6 +38,9 @@ export interface SessionOptions {
 /** A cookie can hold anything, and the gateway must be the one to judge it. */
 const SENDABLE = /^[!-~]{0,16000}$/;
 
+/** A token with this many joined parts still fits in a cookie. */
+const MOST_PARTS = 4;
+
 export function held(token: string): HeldToken {
   return HeldToken.parse(SENDABLE.test(token) ? token : "damaged");
 }
@@ -53,6 +56,7 @@ export class Session {
   private state: HeldToken;
   private behind = 0;
   private lastCall: Promise<unknown> = Promise.resolve();
+  private lastCallAt = 0;
 
   constructor(
     private readonly transport: Transport,
@@ -95,10 +99,11 @@ export class Session {
       let uncounted = 0;
       for (let first = 0; first < lines.length;) {
         const rest = lines.slice(first, first + MAX_EVENTS);
-        const origin = this.refused.origins.of(this.state);
-        const header = [SESSION_HEADER, this.state.text] as const;
+        const token = this.state;
+        const origin = this.refused.origins.of(token);
+        const header = [SESSION_HEADER, token.text] as const;
         const { answer, sent, savedEarlier } = await this.transport.writeFirst(rest, header);
-        this.keepToken(answer);
+        this.keepToken(token, answer);
         this.refused.origins.note(this.state, origin);
         const receipt = answer.receipt(rest, first);
         // What a refused attempt saved comes back as duplicates, in this request or a later one.
@@ -173,7 +178,13 @@ export class Session {
   /** The same counters at once and after each change, until the loop is left or the signal fires. */
   watchCounters(subjects: Subjects, signal?: AbortSignal): AsyncGenerator<WatchedCounters, void> {
     const url = withQuery("/v1/counters", { ...this.queryOf(subjects), viewer: this.viewer });
-    return watch(this.transport, url, this.state.text, signal);
+    const session: WatchedSession = {
+      lastCallAt: () => this.lastCallAt,
+      tokenAfterEarlierCalls: () => this.lastCall.then(() => this.state),
+      throwUnlessOutdated: (sent, answer) => this.throwUnlessOutdated(sent, answer),
+      saw: (included, id) => this.saw(included, id, url),
+    };
+    return watch(this.transport, url, session, signal);
   }
 
   /** The users who like a post now. It needs the view `likes`. */
@@ -234,30 +245,82 @@ export class Session {
       const sent = this.state;
       const origin = this.refused.origins.of(sent);
       const answer = await this.transport.read(url, sent.text);
-      this.keepToken(answer);
       this.behind = answer.seconds("Feedshift-Behind");
-      if (answer.status !== 409) {
-        this.refused.origins.note(this.state, origin);
-        return answer;
-      }
-      if (this.viewer !== undefined) {
-        this.refused.add(sent, this.viewer, answer.headers);
-      } else {
-        this.refused.presume(sent, owner, answer.headers);
-      }
-      throw answer.refusal().ofLoss(`${sent}`, historyIn(answer.headers));
+      return this.take(sent, origin, answer, owner);
     });
   }
 
-  /** Tokens cannot be merged, so each call must start from the last one's. */
+  /** Goes on with a read's token, and throws if the read has told of a loss. */
+  private take(sent: HeldToken, origin: string, answer: Answer, owner?: string): Answer {
+    this.keepToken(sent, answer);
+    if (answer.status !== 409) {
+      this.refused.origins.note(this.state, origin);
+      return answer;
+    }
+    if (this.viewer !== undefined) {
+      this.refused.add(sent, this.viewer, answer.headers);
+    } else {
+      this.refused.presume(sent, owner, answer.headers);
+    }
+    throw answer.refusal().ofLoss(`${sent}`, historyIn(answer.headers));
+  }
+
+  private throwUnlessOutdated(sent: HeldToken, answer: Answer): void {
+    if (answer.refusal().field !== SESSION_HEADER) {
+      throw answer.refusal();
+    }
+    if (sent.text === this.state.text) {
+      throw this.take(sent, this.refused.origins.of(sent), answer).refusal();
+    }
+  }
+
+  /**
+   * Takes in a watch's event. If many watches have joined their ids to the token, a plain read of
+   * the watch's URL first has a gateway make one token of them.
+   */
+  private async saw(included: string, id: string, url: string): Promise<void> {
+    if (this.join(included, id, MOST_PARTS)) {
+      return;
+    }
+    await this.afterEarlierCalls(async () => {
+      if (!this.join(included, id, MOST_PARTS)) {
+        const sent = this.state;
+        const origin = this.refused.origins.of(sent);
+        this.take(sent, origin, await this.transport.read(url, sent.text)).expect();
+        this.join(included, id, Infinity);
+      }
+    });
+  }
+
+  private join(included: string, id: string, mostParts: number): boolean {
+    const token = this.state.renewed(included, id);
+    if (token.parts > mostParts) {
+      return false;
+    }
+    this.refused.origins.note(token, this.refused.origins.of(this.state));
+    this.state = token;
+    return true;
+  }
+
+  /** Runs a read or a write of the app's. */
   private inTurn<T>(call: () => Promise<T>): Promise<T> {
+    return this.afterEarlierCalls(() =>
+      call().finally(() => {
+        this.lastCallAt = performance.now();
+      }),
+    );
+  }
+
+  /** Only a gateway can merge tokens, so each call must start from the last one's. */
+  private afterEarlierCalls<T>(call: () => Promise<T>): Promise<T> {
     const outcome = this.lastCall.then(call);
     this.lastCall = outcome.catch(() => {});
     return outcome;
   }
 
-  private keepToken(answer: Answer): void {
-    this.state = this.state.renewed(answer.headers.get(SESSION_HEADER) ?? this.state.text);
+  private keepToken(sent: HeldToken, answer: Answer): void {
+    const newer = answer.headers.get(SESSION_HEADER);
+    this.state = newer === null ? this.state : this.state.renewed(sent.text, newer);
   }
 }
 

@@ -5,7 +5,10 @@ import type { Line } from "./encoding.js";
 import { UnavailableError } from "./errors.js";
 import { Gateway, type Traffic } from "./gateway.js";
 import { Hedges } from "./hedges.js";
+import { OpenEvents } from "./open-events.js";
 import { Round } from "./round.js";
+import { Streamed } from "./streamed.js";
+import { sleep } from "./waits.js";
 import { isOversized, WriteSize } from "./write-size.js";
 
 export interface Options {
@@ -64,6 +67,7 @@ export class Transport {
   private readonly size: WriteSize;
   private readonly checks: Checks;
   private readonly hedges = new Hedges();
+  private readonly streamed = new Streamed();
   private readonly turns = { reads: 0, writes: 0 };
 
   constructor(options: Options) {
@@ -90,41 +94,60 @@ export class Transport {
   }
 
   async read(path: string, session: string): Promise<Answer> {
-    const ask = (gateway: Gateway) => this.get(gateway, path, session);
-    return (await this.retry("reads", (gateway) => this.hedged(gateway, ask))).answer;
+    const joined = this.streamed.joinedTo(session);
+    const ask = (gateway: Gateway) => this.get(gateway, path, joined);
+    const { answer } = await this.retry("reads", (gateway) => this.hedged(gateway, ask));
+    if (answer.status === 409) {
+      this.streamed.forget();
+    }
+    return answer;
   }
 
-  /** A read that may wait, so it is neither hedged nor held against its gateway. */
+  /** A read of the stream. It may wait, so it is neither hedged nor held against its gateway. */
   async poll(path: string, waitMs: number): Promise<Answer> {
+    const beganAt = performance.now();
     const reply = await this.retry("reads", async (gateway) => {
       const signal = AbortSignal.timeout(this.attemptTimeoutMs + waitMs + LONGEST_SEARCH_MS);
       return { gateway, answer: await answerOf(await this.begin(gateway, path, [], signal)) };
     });
+    this.streamed.note(reply.answer, beganAt);
     return reply.answer;
   }
 
-  /** Gives the body of a read of server-sent events, or throws its refusal. */
-  async open(path: string, session: string): Promise<ReadableStream<Uint8Array>> {
+  /** A read of server-sent events, which has none if it is refused. The signal ends the tries. */
+  open(
+    path: string,
+    session: string,
+    signal?: AbortSignal,
+  ): Promise<{ answer: Answer; events?: OpenEvents }> {
     const headers: Header[] = [
       [SESSION_HEADER, session],
       ["Accept", "text/event-stream"],
     ];
-    const { answer, body } = await this.retry("reads", async (gateway) => {
+    const attempt = async (gateway: Gateway) => {
       const late = new AbortController();
-      const timer = setTimeout(() => late.abort(), this.attemptTimeoutMs);
+      const abort = () => late.abort();
+      const timer = setTimeout(abort, this.attemptTimeoutMs);
+      signal?.addEventListener("abort", abort);
       try {
+        signal?.throwIfAborted();
         const response = await this.begin(gateway, path, headers, late.signal);
-        return response.status === 200
-          ? { gateway, answer: new Answer(200, response.headers, ""), body: response.body }
-          : { gateway, answer: await answerOf(response), body: null };
+        if (response.status !== 200 || !response.body) {
+          return { gateway, answer: await answerOf(response) };
+        }
+        const events = new OpenEvents(response.body, !gateway.isNear);
+        return { gateway, answer: new Answer(200, response.headers, ""), events };
       } finally {
+        signal?.removeEventListener("abort", abort);
         clearTimeout(timer);
       }
-    });
-    if (!body) {
-      throw answer.refusal();
-    }
-    return body;
+    };
+    return this.retry("reads", attempt, "try anywhere", signal);
+  }
+
+  /** It does not wait, so a gateway's return shows only in a later call. */
+  hasReadyGatewayNear(): boolean {
+    return this.checks.isAnyKnownToBeReady();
   }
 
   /** Sends the first of the lines, and as many more as fit. */
@@ -155,6 +178,7 @@ export class Transport {
     traffic: Traffic,
     attempt: (gateway: Gateway) => Promise<R>,
     ifDown: IfArchiveIsDown = "try anywhere",
+    signal?: AbortSignal,
   ): Promise<R> {
     const start = performance.now();
     for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
@@ -182,13 +206,16 @@ export class Transport {
           if (reply.answer.headers.has("Feedshift-Ready")) {
             gateway.answered();
             round.refusedBy(gateway);
-            // The other side may lack the reader's own writes, unless its session asks for that side.
-            if (traffic === "reads" && gateway.isNear && refusal.field !== SESSION_HEADER) {
+            // The other side may lack the reader's own writes, unless its session or its position
+            // in the stream asks for that side.
+            const asksForOtherSide = [SESSION_HEADER, "after"].includes(refusal.field);
+            if (traffic === "reads" && gateway.isNear && !asksForOtherSide) {
               round.stayNear();
             }
             continue;
           }
         } catch (error) {
+          signal?.throwIfAborted();
           const cause = causeOf(error);
           troubles.push(`${gateway.url}: ${cause.message || cause.code}`);
           untrusted += /CERT|UNABLE_TO_VERIFY/.test(`${cause.code}`) ? 1 : 0;
@@ -204,7 +231,7 @@ export class Transport {
       if (performance.now() - start + waitMs > this.retryForMs) {
         throw new UnavailableError(`no gateway could answer (${troubles.join("; ")})`);
       }
-      await new Promise((resolve) => setTimeout(resolve, waitMs + Math.random() * pause));
+      await sleep(waitMs + Math.random() * pause, signal);
     }
   }
 

@@ -1,51 +1,85 @@
+import type { Answer } from "./answer.js";
+import type { HeldToken } from "./held-token.js";
+import type { OpenEvents } from "./open-events.js";
 import type { Transport } from "./transport.js";
 import type { WatchedCounters } from "./types.js";
+import { sleep, unlessAborted } from "./waits.js";
 
-/** A gateway sends a heartbeat every 15 seconds. */
-const LONGEST_SILENCE_MS = 25_000;
+const CHECK_EVERY_MS = 1000;
 const LONGEST_PAUSE_MS = 500;
 
-/** Gives the counters of each server-sent event, and goes on at another gateway if one fails. */
+/** A session that only the other data center can serve tries its own less and less often. */
+const LONGEST_STAY_MS = 16_000;
+
+/** What a watch needs of its session, so that each event counts as one of that session's reads. */
+export interface WatchedSession {
+  /** When its last read or write ended. */
+  lastCallAt(): number;
+  tokenAfterEarlierCalls(): Promise<HeldToken>;
+  /** Throws the refusal as a read's, unless it is of a token that has been replaced since. */
+  throwUnlessOutdated(sent: HeldToken, answer: Answer): void;
+  /** Takes in an event's id, in the place of an earlier token that it includes. */
+  saw(included: string, id: string): Promise<void>;
+}
+
+/** Gives the newest counters of an open answer, and goes on at another gateway if one fails. */
 export async function* watch(
   transport: Transport,
   path: string,
-  session: string,
+  session: WatchedSession,
   signal?: AbortSignal,
 ): AsyncGenerator<WatchedCounters, void> {
-  while (!signal?.aborted) {
-    for await (const event of eventsOf(await transport.open(path, session), signal)) {
-      const data = /^data: (.*)$/m.exec(event)?.[1];
-      if (data !== undefined) {
-        session = /^id: (.*)$/m.exec(event)?.[1] ?? session;
-        yield JSON.parse(data);
-      }
-    }
-    // All of a failed gateway's watchers would otherwise return at the same moment.
-    const pauseMs = signal?.aborted ? 0 : Math.random() * LONGEST_PAUSE_MS;
-    await new Promise((resolve) => setTimeout(resolve, pauseMs));
-  }
-}
-
-/** The whole events of a body, until it ends, breaks off or stays silent. */
-async function* eventsOf(body: ReadableStream<Uint8Array>, signal?: AbortSignal) {
-  const reader = body.getReader();
-  const decoder = new TextDecoder();
-  const close = () => void reader.cancel().catch(() => {});
+  let events: OpenEvents | undefined;
+  const close = () => events?.close();
   signal?.addEventListener("abort", close);
   try {
-    for (let rest = ""; !signal?.aborted;) {
-      const timer = setTimeout(close, LONGEST_SILENCE_MS);
-      const chunk = await reader.read().catch(() => undefined);
-      clearTimeout(timer);
-      if (!chunk?.value) {
-        return;
+    for (let stayMs = 0; !signal?.aborted; close()) {
+      // It keeps no turn while it tries the gateways, so the session can write while reads are down.
+      const sent = await unlessAborted(session.tokenAfterEarlierCalls(), signal);
+      const opened = await transport.open(path, sent.text, signal);
+      events = opened.events;
+      if (!events) {
+        session.throwUnlessOutdated(sent, opened.answer);
+        continue;
       }
-      const events = (rest + decoder.decode(chunk.value, { stream: true })).split("\n\n");
-      rest = events.pop() ?? "";
-      yield* events;
+      stayMs = events.isAbroad ? Math.min(2 * stayMs + CHECK_EVERY_MS, LONGEST_STAY_MS) : 0;
+      const staysUntil = events.isAbroad ? performance.now() + stayMs : Infinity;
+      const mayGoHome = () => performance.now() > staysUntil && transport.hasReadyGatewayNear();
+      yield* countersOf(events, sent.text, session, mayGoHome, signal);
+    }
+  } catch (error) {
+    if (!signal?.aborted) {
+      throw error;
     }
   } finally {
     signal?.removeEventListener("abort", close);
     close();
   }
+}
+
+/** It ends when another answer is to be opened. */
+async function* countersOf(
+  events: OpenEvents,
+  included: string,
+  session: WatchedSession,
+  mayGoHome: () => boolean,
+  signal?: AbortSignal,
+): AsyncGenerator<WatchedCounters, void> {
+  while (!events.isOver) {
+    if (signal?.aborted || mayGoHome()) {
+      return;
+    }
+    const event = await events.take(CHECK_EVERY_MS);
+    if (event) {
+      await unlessAborted(session.saw(included, event.id), signal);
+      included = event.id;
+      yield JSON.parse(event.data);
+      // An event from before the session's last call may lack what that call wrote or saw.
+      if (events.holdsStaleEvent(session.lastCallAt())) {
+        return;
+      }
+    }
+  }
+  // All of a failed gateway's watchers would otherwise return at the same moment.
+  await sleep(Math.random() * LONGEST_PAUSE_MS, signal);
 }

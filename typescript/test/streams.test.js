@@ -35,3 +35,17 @@ test("a call for the stream may outlast an attempt's time, and asks one gateway"
     [{ after: "now", types: "like,review", part: "1/3", wait: "5" }],
   );
 });
+
+test("a stream goes where its position is, and later reads include what it heard", async () => {
+  const lacking = { status: 503, json: { field: "after" }, headers: { "Feedshift-Ready": "true" } };
+  const replies = [lacking, {}, {}, { status: 409 }];
+  const options = { fallbacks: ["http://f"] };
+  const { client, seen, hosts } = scripted((_, number) => replies[number - 1], options);
+  await client.stream("abroad");
+  await client.session({ token: "own" }).rating(7);
+  await assert.rejects(client.session().rating(7), { status: 409 });
+  await client.session({ token: "own" }).rating(7);
+  assert.equal(hosts(), "afaaa");
+  const sessions = seen.slice(2).map(({ headers }) => headers["Feedshift-Session"]);
+  assert.deepEqual(sessions, ["own.after-2", "after-2", "own"]);
+});

@@ -65,6 +65,18 @@ final class Checks {
     }
   }
 
+  /** Whether one has answered since it failed. It asks the others, at most twice a second. */
+  synchronized boolean isAnyKnownToBeReady(List<URI> candidates) {
+    candidates.forEach(gateways::renewShun);
+    for (URI gateway : candidates) {
+      Probe last = probes.get(gateway);
+      if (gateways.isShunned(gateway) && (last == null || last.age() > PATIENCE)) {
+        probe(gateway);
+      }
+    }
+    return !candidates.stream().allMatch(gateways::isShunned);
+  }
+
   private synchronized Probe probe(URI gateway) {
     Probe last = probes.get(gateway);
     if (last != null && last.isOpen) {

@@ -7,43 +7,71 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Counters that a gateway sends again whenever they change. If that gateway fails, the watch goes
- * on at another. One thread may call {@link #next}, and any may close it.
+ * Counters that a gateway sends again whenever they change. Each counts as a read of its session.
+ * If that gateway fails, the watch goes on at another. One thread may call {@link #next}, and any
+ * may close it.
  */
 public final class CounterWatch implements AutoCloseable {
-  /** A gateway sends a heartbeat every 15 seconds. */
-  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(25);
-
+  private static final Duration CHECK_EVERY = Duration.ofSeconds(1);
   private static final int LONGEST_PAUSE_MILLIS = 500;
 
-  private final Transport transport;
-  private final String path;
-  private String session;
-  private Duration behind = Duration.ZERO;
-  private volatile @Nullable OpenLines lines;
-  private volatile boolean isClosed;
+  /** A session that only the other data center can serve tries its own less and less often. */
+  private static final long LONGEST_STAY_NANOS = Duration.ofSeconds(16).toNanos();
 
-  CounterWatch(Transport transport, String path, String session) {
-    this.transport = transport;
-    this.path = path;
-    this.session = session;
+  private interface Call {
+    void run() throws InterruptedException;
   }
 
-  /** The present counters at first, and then those after the next change. Empty once closed. */
+  private final Transport transport;
+  private final Session session;
+  private final String path;
+
+  /** A token that the next event's id includes. */
+  private String included = "";
+
+  private Duration behind = Duration.ZERO;
+  private long stayNanos;
+  private long staysUntilNanos;
+  private volatile @Nullable OpenEvents events;
+  private volatile boolean isClosed;
+
+  /** The thread that is calling a gateway for this watch, until a close has interrupted it. */
+  private @Nullable Thread caller;
+
+  CounterWatch(Transport transport, Session session, String path) {
+    this.transport = transport;
+    this.session = session;
+    this.path = path;
+  }
+
+  /**
+   * The present counters at first, and then the newest once they have changed. Empty once closed.
+   */
   public Optional<Counters> next() throws InterruptedException {
-    while (!isClosed) {
-      OpenLines open = lines;
-      if (open == null) {
-        open();
-        continue;
-      }
-      Optional<Counters> counters = readEvent(open);
-      if (counters.isPresent()) {
-        return counters;
-      }
+    OpenEvents earlier = events;
+    // An event from before the session's last call may lack what that call wrote or saw.
+    if (earlier != null && earlier.holdsStaleEvent(session.lastCallNanos())) {
       drop();
-      // All of a failed gateway's watchers would otherwise return at the same moment.
-      Thread.sleep(isClosed ? 0 : ThreadLocalRandom.current().nextInt(LONGEST_PAUSE_MILLIS));
+    }
+    while (!isClosed) {
+      OpenEvents open = events;
+      if (open == null) {
+        unlessClosed(this::open);
+      } else if (open.isOver()) {
+        drop();
+        // All of a failed gateway's watchers would otherwise return at the same moment.
+        Thread.sleep(isClosed ? 0 : ThreadLocalRandom.current().nextInt(LONGEST_PAUSE_MILLIS));
+      } else if (open.isAbroad && mayGoHome()) {
+        drop();
+      } else {
+        OpenEvents.Sent event = open.take(CHECK_EVERY);
+        if (event != null && unlessClosed(() -> session.saw(included, event.id(), path))) {
+          included = event.id();
+          JsonNode json = Answer.JSON.readTree(event.data());
+          behind = Duration.ofSeconds(json.path("behind").asLong(0));
+          return Optional.of(Answer.JSON.treeToValue(json, Counters.class));
+        }
+      }
     }
     drop();
     return Optional.empty();
@@ -56,51 +84,78 @@ public final class CounterWatch implements AutoCloseable {
 
   @Override
   public void close() {
-    isClosed = true;
+    synchronized (this) {
+      isClosed = true;
+      if (caller != null && !caller.isInterrupted()) {
+        caller.interrupt();
+        caller = null;
+      }
+    }
     drop();
   }
 
-  private void open() {
-    Answer answer = transport.open(path, session, this::newLines);
+  /**
+   * It keeps no turn while it tries the gateways, so the session can write while reads are down.
+   */
+  private void open() throws InterruptedException {
+    HeldToken sent = session.tokenAfterEarlierCalls();
+    included = sent.text();
+    Answer answer = transport.open(path, sent.text(), this::newEvents);
     if (answer.status() != 200) {
       drop();
-      throw answer.refusal();
+      session.throwUnlessOutdated(sent, answer);
     }
+    OpenEvents open = events;
+    stayNanos =
+        open != null && open.isAbroad
+            ? Math.min(2 * stayNanos + CHECK_EVERY.toNanos(), LONGEST_STAY_NANOS)
+            : 0;
+    staysUntilNanos = System.nanoTime() + stayNanos;
   }
 
-  private OpenLines newLines() {
+  private boolean mayGoHome() {
+    return System.nanoTime() - staysUntilNanos > 0 && transport.hasReadyGatewayNear();
+  }
+
+  /** Says whether the call has ended before a close. A close interrupts it, and leaves no trace. */
+  private boolean unlessClosed(Call call) throws InterruptedException {
+    synchronized (this) {
+      if (isClosed) {
+        return false;
+      }
+      caller = Thread.currentThread();
+    }
+    try {
+      call.run();
+    } catch (InterruptedException | FeedshiftException e) {
+      // The next call then begins with the present counters.
+      drop();
+      if (!isClosed) {
+        throw e;
+      }
+    } finally {
+      synchronized (this) {
+        if (caller == null) {
+          var unused = Thread.interrupted();
+        }
+        caller = null;
+      }
+    }
+    return !isClosed;
+  }
+
+  private OpenEvents newEvents(boolean isAbroad) {
     drop();
-    OpenLines open = new OpenLines();
-    lines = open;
+    OpenEvents open = new OpenEvents(isAbroad);
+    events = open;
     return open;
   }
 
   private void drop() {
-    OpenLines open = lines;
-    lines = null;
+    OpenEvents open = events;
+    events = null;
     if (open != null) {
       open.close();
-    }
-  }
-
-  /** An event counts only with the blank line after it, since an answer may break off anywhere. */
-  private Optional<Counters> readEvent(OpenLines open) throws InterruptedException {
-    String data = "";
-    String id = session;
-    while (true) {
-      String line = open.next(LONGEST_SILENCE).orElse(null);
-      if (line == null) {
-        return Optional.empty();
-      } else if (line.startsWith("data: ")) {
-        data = line.substring("data: ".length());
-      } else if (line.startsWith("id: ")) {
-        id = line.substring("id: ".length());
-      } else if (line.isEmpty() && !data.isEmpty()) {
-        JsonNode json = Answer.JSON.readTree(data);
-        session = id;
-        behind = Duration.ofSeconds(json.path("behind").asLong(0));
-        return Optional.of(Answer.JSON.treeToValue(json, Counters.class));
-      }
     }
   }
 }

@@ -63,6 +63,10 @@ final class Gateways {
         .toList();
   }
 
+  List<URI> nearest() {
+    return nearest.urls;
+  }
+
   boolean isNearest(URI gateway) {
     return nearest.urls.contains(gateway);
   }

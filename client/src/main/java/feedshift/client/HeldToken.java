@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,8 +29,28 @@ record HeldToken(String text, long holder) {
     return new HeldToken(token, RefusedTokens.ANYONE);
   }
 
-  HeldToken renewed(String newText) {
-    return new HeldToken(newText, holder);
+  /**
+   * With a newer text in the place of an older one that it includes. Any other parts stay, joined
+   * with dots, until a gateway makes one token of them.
+   */
+  HeldToken renewed(String older, String newer) {
+    if (text.equals(older)) {
+      return new HeldToken(newer, holder);
+    }
+    Set<String> parts = partsOf(text);
+    parts.removeAll(partsOf(older));
+    parts.addAll(partsOf(newer));
+    return new HeldToken(String.join(".", parts), holder);
+  }
+
+  int parts() {
+    return partsOf(text).size();
+  }
+
+  private static Set<String> partsOf(String text) {
+    Set<String> parts = new LinkedHashSet<>(Arrays.asList(text.split("\\.", -1)));
+    parts.remove("");
+    return parts;
   }
 
   @Override

@@ -21,12 +21,16 @@ import tools.jackson.databind.JsonNode;
 public final class Session {
   private static final int PAGE_SIZE = 50;
 
+  /** A token with this many joined parts still fits in a cookie. */
+  private static final int MOST_PARTS = 4;
+
   record Follows(boolean follows) {}
 
   private final Transport transport;
   private final RefusedTokens refused;
   private final Lock turn = new ReentrantLock();
   private volatile HeldToken token;
+  private volatile long lastCallNanos = System.nanoTime();
   private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
   private volatile boolean includesLikes;
@@ -228,7 +232,7 @@ public final class Session {
   public CounterWatch watchCounters(
       Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
     String path = "/v1/counters?" + countersQuery(users, restaurants, posts) + viewerParameter;
-    return new CounterWatch(transport, path, token.text());
+    return new CounterWatch(transport, this, path);
   }
 
   private String countersQuery(
@@ -243,24 +247,87 @@ public final class Session {
 
   /** The owner is that of a home feed, who may be presumed to be its reader. */
   Answer read(String path, String query, long owner) {
-    boolean hasViewer = !viewerParameter.isEmpty();
     return inTurn(() -> {
       HeldToken sent = token;
       String origin = refused.origins.of(sent);
       Answer answer = transport.read(path + "?" + query + viewerParameter, sent.text());
-      keepToken(answer);
       behind = answer.behind();
-      if (answer.status() != 409) {
-        refused.origins.note(token, origin);
-        return answer;
-      }
-      if (hasViewer) {
-        refused.add(sent, viewer, answer);
-      } else {
-        refused.presume(sent, owner, answer);
-      }
-      throw answer.refusal().ofLoss(sent, RefusedTokens.historyIn(answer));
+      return take(sent, origin, answer, owner);
     });
+  }
+
+  /** Goes on with a read's token, and throws if the read has told of a loss. */
+  private Answer take(HeldToken sent, String origin, Answer answer, long owner) {
+    keepToken(sent, answer);
+    if (answer.status() != 409) {
+      refused.origins.note(token, origin);
+      return answer;
+    }
+    if (viewerParameter.isEmpty()) {
+      refused.presume(sent, owner, answer);
+    } else {
+      refused.add(sent, viewer, answer);
+    }
+    throw answer.refusal().ofLoss(sent, RefusedTokens.historyIn(answer));
+  }
+
+  /** When the last read or write ended. */
+  long lastCallNanos() {
+    return lastCallNanos;
+  }
+
+  HeldToken tokenAfterEarlierCalls() throws InterruptedException {
+    turn.lockInterruptibly();
+    try {
+      return token;
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /** Throws a watch's refusal as a read's, unless it is of a token that has been replaced since. */
+  synchronized void throwUnlessOutdated(HeldToken sent, Answer answer) {
+    if (!answer.refusal().field().equals(Transport.SESSION_HEADER)) {
+      throw answer.refusal();
+    }
+    if (sent.equals(token)) {
+      throw take(sent, refused.origins.of(sent), answer, RefusedTokens.ANYONE).refusal();
+    }
+  }
+
+  /**
+   * Takes in a watch's event. If many watches have joined their ids to the token, a plain read of
+   * the watch's path first has a gateway make one token of them.
+   */
+  void saw(String included, String id, String path) throws InterruptedException {
+    if (join(included, id, MOST_PARTS)) {
+      return;
+    }
+    turn.lockInterruptibly();
+    try {
+      if (!join(included, id, MOST_PARTS)) {
+        HeldToken sent = token;
+        take(
+                sent,
+                refused.origins.of(sent),
+                transport.read(path, sent.text()),
+                RefusedTokens.ANYONE)
+            .expect(JsonNode.class);
+        join(included, id, Integer.MAX_VALUE);
+      }
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private synchronized boolean join(String included, String id, int mostParts) {
+    HeldToken joined = token.renewed(included, id);
+    if (joined.parts() > mostParts) {
+      return false;
+    }
+    refused.origins.note(joined, refused.origins.of(token));
+    token = joined;
+    return true;
   }
 
   static RefusedException conflict() {
@@ -270,33 +337,37 @@ public final class Session {
 
   private Transport.Outcome write(List<Event> events) {
     return inTurn(() -> {
-      String origin = refused.origins.of(token);
+      HeldToken sent = token;
+      String origin = refused.origins.of(sent);
       Transport.Outcome outcome =
-          transport.writeFirst(events, Transport.SESSION_HEADER, token.text());
-      keepToken(outcome.answer());
+          transport.writeFirst(events, Transport.SESSION_HEADER, sent.text());
+      keepToken(sent, outcome.answer());
       refused.origins.note(token, origin);
       return outcome;
     });
   }
 
   /**
-   * Tokens cannot be merged, so each call must start from the last one's. A monitor would tie up a
-   * virtual thread's carrier for the whole call, before Java 24.
+   * Only a gateway can merge tokens, so each call must start from the last one's. A monitor would
+   * tie up a virtual thread's carrier for the whole call, before Java 24.
    */
   private <T> T inTurn(Supplier<T> call) {
     turn.lock();
     try {
       return call.get();
     } finally {
+      lastCallNanos = System.nanoTime();
       turn.unlock();
     }
   }
 
-  private void keepToken(Answer answer) {
+  private synchronized void keepToken(HeldToken sent, Answer answer) {
     // A gateway of release 0.4.0 answers these with an empty session.
     if (answer.status() != 414 && answer.status() != 431) {
-      token =
-          answer.headers().firstValue(Transport.SESSION_HEADER).map(token::renewed).orElse(token);
+      answer
+          .headers()
+          .firstValue(Transport.SESSION_HEADER)
+          .ifPresent(newer -> token = token.renewed(sent.text(), newer));
     }
   }
 

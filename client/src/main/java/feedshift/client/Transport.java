@@ -17,8 +17,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -63,6 +63,7 @@ final class Transport {
   private final Duration retryFor;
   private final WriteSize size;
   private final RefusedTokens refused = new RefusedTokens();
+  private final Streamed streamed = new Streamed();
 
   Transport(
       HttpClient http,
@@ -84,36 +85,52 @@ final class Transport {
   }
 
   Answer read(String path, String session) {
-    return read(path, session, this::get);
+    Answer answer = read(path, streamed.joinedTo(session), this::get);
+    if (answer.status() == 409) {
+      streamed.forget();
+    }
+    return answer;
   }
 
-  /** A read that may wait, so it is neither hedged nor held against its gateway. */
+  /** A read of the stream. It may wait, so it is neither hedged nor held against its gateway. */
   Answer poll(String path, Duration wait) {
     Duration timeout = attemptTimeout.plus(wait).plus(LONGEST_SEARCH);
-    return read(
-        path,
-        "",
-        (gateway, request, target) ->
-            begin(gateway, request, target, timeout, HttpResponse.BodyHandlers.ofByteArray()));
+    long beganNanos = System.nanoTime();
+    Answer answer =
+        read(
+            path,
+            "",
+            (gateway, request, target) ->
+                begin(gateway, request, target, timeout, HttpResponse.BodyHandlers.ofByteArray()));
+    streamed.note(answer, beganNanos);
+    return answer;
   }
 
-  /** A read of server-sent events. It returns with the head, and the body goes to new lines. */
-  Answer open(String path, String session, Supplier<OpenLines> lines) {
-    HttpResponse.BodyHandler<byte[]> body =
-        head ->
-            head.statusCode() == 200
-                ? lines.get().asBody()
-                : HttpResponse.BodySubscribers.ofByteArray();
+  /**
+   * A read of server-sent events. It returns with the head. Each attempt gets its own receiver of
+   * the body, for which it says whether its gateway is abroad.
+   */
+  Answer open(String path, String session, Function<Boolean, OpenEvents> receivers) {
     return read(
         path,
         session,
-        (gateway, request, target) ->
-            begin(
-                gateway,
-                request.setHeader("Accept", "text/event-stream"),
-                target,
-                attemptTimeout,
-                body));
+        (gateway, request, target) -> {
+          OpenEvents events = receivers.apply(!gateways.isNearest(gateway));
+          return begin(
+              gateway,
+              request.setHeader("Accept", "text/event-stream"),
+              target,
+              attemptTimeout,
+              head ->
+                  head.statusCode() == 200
+                      ? events.asBody()
+                      : HttpResponse.BodySubscribers.ofByteArray());
+        });
+  }
+
+  /** It does not wait, so a gateway's return shows only in a later call. */
+  boolean hasReadyGatewayNear() {
+    return checks.isAnyKnownToBeReady(gateways.nearest());
   }
 
   private Answer read(String path, String session, Getter getter) {
@@ -202,11 +219,11 @@ final class Transport {
           if (answer.isFromReadyGateway()) {
             gateways.answered(gateway);
             round.refusedBy(gateway);
-            // The other side may lack the reader's own writes, unless its session asks for that
-            // side.
+            // The other side may lack the reader's own writes, unless its session or its position
+            // in the stream asks for that side.
             if (isRead
                 && gateways.isNearest(gateway)
-                && !answer.refusal().field().equals(SESSION_HEADER)) {
+                && !List.of(SESSION_HEADER, "after").contains(answer.refusal().field())) {
               round.stayNear();
             }
             continue;

@@ -1,6 +1,7 @@
 package feedshift.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +21,26 @@ class FallbackTest {
         .fallbacks(List.of(far.url()))
         .build()
         .session();
+  }
+
+  @Test
+  void aStreamGoesWhereItsPositionIsAndLaterReadsIncludeWhatItHeard() throws IOException {
+    try (var near = new ScriptedGateway(503, 404, 409, 404);
+        var far = new ScriptedGateway()) {
+      near.refusedField = "after";
+      far.session = "heard";
+      Feedshift client =
+          Feedshift.builder(List.of(near.url()), "token").fallbacks(List.of(far.url())).build();
+      client.stream().after("abroad", Duration.ZERO);
+      assertThat(far.seen).hasSize(1);
+
+      PostId post = new PostId(1, 1);
+      client.resume("own").post(post);
+      assertThatThrownBy(() -> client.session().post(post)).isInstanceOf(RefusedException.class);
+      client.resume("own").post(post);
+      assertThat(near.seen.stream().skip(1).map(ScriptedGateway.Seen::session))
+          .containsExactly("own.heard", "heard", "own");
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -48,6 +49,11 @@ final class ScriptedGateway implements AutoCloseable {
   volatile @Nullable String archived;
 
   volatile int archivedStatus = 503;
+
+  /** The open answers of server-sent events. */
+  final List<OutputStream> watchers = new CopyOnWriteArrayList<>();
+
+  volatile boolean refusesWatchers;
 
   final Queue<Integer> statuses;
   private final HttpServer server;
@@ -93,6 +99,16 @@ final class ScriptedGateway implements AutoCloseable {
       status = archivedStatus;
       problems.add("{\"detail\":\"log partition 0 did not confirm the write (needs_archive)\"}");
     }
+    if (status == 200
+        && "text/event-stream".equals(exchange.getRequestHeaders().getFirst("Accept"))) {
+      if (!refusesWatchers) {
+        exchange.sendResponseHeaders(200, 0);
+        watchers.add(exchange.getResponseBody());
+        WatchTest.send(exchange.getResponseBody(), seen.size());
+        return;
+      }
+      status = 503;
+    }
     if (status == STALL) {
       exchange.sendResponseHeaders(200, 100);
       exchange.getResponseBody().flush();
@@ -100,11 +116,15 @@ final class ScriptedGateway implements AutoCloseable {
     }
     if (status != HANG_UP) {
       String answer =
-          status == 200
-              ? "{\"saved\":" + body.lines().count() + ",\"duplicates\":0}"
-              : !problems.isEmpty()
-                  ? problems.remove()
-                  : refusedField == null ? "<h1>No</h1>" : "{\"field\":\"" + refusedField + "\"}";
+          status == 200 && exchange.getRequestURI().getPath().equals("/v1/stream")
+              ? "{\"events\":[],\"position\":\"next\",\"more\":false}"
+              : status == 200
+                  ? "{\"saved\":" + body.lines().count() + ",\"duplicates\":0}"
+                  : !problems.isEmpty()
+                      ? problems.remove()
+                      : refusedField == null
+                          ? "<h1>No</h1>"
+                          : "{\"field\":\"" + refusedField + "\"}";
       if (!isProxy) {
         exchange
             .getResponseHeaders()

@@ -117,7 +117,9 @@ class StreamScenariosTest {
     app.save(EAST, app.review(AUTHOR, 2, "lost"));
     settle();
     assertThat(ids(readToEnd(EAST, ""))).containsExactly(2L);
-    assertThat(app.once(WEST, call("after=" + position)).status()).isEqualTo(503);
+    Http.Reply lacking = app.once(WEST, call("after=" + position));
+    assertThat(lacking.status()).isEqualTo(503);
+    assertThat(lacking.json().path("field").asString("")).isEqualTo("after");
 
     cluster.kill(cluster.nodes(EAST));
     for (int node : cluster.nodes(EAST)) {

@@ -13,6 +13,7 @@ import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +75,10 @@ final class StreamRead {
     private final String history = node.history();
     private final Loop.Timer deadline = streams.loop.schedule(CUT_DEADLINE, this::timeOut);
     private String obstacle = "control did not answer in time";
+
+    /** What the caller sent that the cut lacks, so that a client can try the other side. */
+    private @Nullable String lackingField;
+
     private boolean isOver;
 
     @Override
@@ -88,7 +93,7 @@ final class StreamRead {
         if (node.freshness().disproves(position, startNanos, cut)) {
           fail(lostPosition());
         } else {
-          waitFor("what came before this position");
+          waitFor("what came before this position", "after");
         }
       } else if (!session.isMetBy(cut, node.dc(), Session.NOBODY)) {
         if (node.freshness().disproves(session, startNanos, cut)) {
@@ -96,10 +101,10 @@ final class StreamRead {
           exchange.send(
               session.startOverAt(cut).toResponse().with(Session.HISTORY_HEADER, node.history()));
         } else {
-          waitFor("what this session has written or seen");
+          waitFor("what this session has written or seen", Session.HEADER);
         }
       } else if (!node.freshness().holdsAt(cut)) {
-        waitFor("what may have been saved 3 seconds ago");
+        waitFor("what may have been saved 3 seconds ago", null);
       } else {
         streams.cuts.whenSafe(
             this,
@@ -111,13 +116,14 @@ final class StreamRead {
       }
     }
 
-    private void waitFor(String what) {
+    private void waitFor(String what, @Nullable String field) {
+      lackingField = field;
       obstacle = what + " is not visible in this data center yet";
       streams.cuts.poll(this);
     }
 
     private void timeOut() {
-      fail(new Problem(503, obstacle));
+      fail(new Problem(503, obstacle, -1, lackingField));
     }
 
     private void fail(Problem problem) {

@@ -22,4 +22,4 @@ The checker and the seed are unchanged. `WatcherScenariosTest` has a viewer who 
 
 ## What remains
 
-A write that is saved between two events can be missing from the second. That is like a read that began before the write, but the viewer may have seen the write in another read meanwhile. Only the second option would end it.
+A write that is saved between two events can be missing from the second. That is like a read that began before the write, but the viewer may have seen the write in another read meanwhile. [Release 0.13.0 ended it](watchers-event-lacks-own-write.md) in another way.

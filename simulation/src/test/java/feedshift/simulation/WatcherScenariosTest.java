@@ -6,16 +6,22 @@ import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.CROWD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import feedshift.core.api.LogApi;
+import feedshift.core.api.StreamApi;
 import feedshift.core.config.Role;
 import feedshift.gateway.http.Response;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,21 +33,51 @@ class WatcherScenariosTest {
   private static final String POST = AUTHOR + ":1";
   private static final Duration SECOND = Duration.ofSeconds(1);
 
+  /** Like any read, an event may lack a write that was saved while it was being read. */
+  private static final Duration LONGEST_READ = Duration.ofMillis(200);
+
+  private static final Shape TWO_LIST_NODES =
+      new Shape(
+          2,
+          4,
+          3,
+          3,
+          2,
+          false,
+          2,
+          4 << 20,
+          25,
+          Duration.ofMillis(60),
+          Duration.ofMillis(1),
+          Duration.ofMillis(40));
+
   private final SimWorld world = new SimWorld(1);
-  private final Cluster cluster = new Cluster(world, Shape.plain(4 << 20), new Diary(world));
+  private final Cluster cluster = new Cluster(world, TWO_LIST_NODES, new Diary(world));
   private final App app = new App(cluster);
   private BareGateway gateway;
 
   /** One client's open answer. */
   private final class Client {
     final List<JsonNode> events = new ArrayList<>();
+    final List<Long> arrivalNanos = new ArrayList<>();
     Response response;
     boolean reads = true;
     boolean hasEnded;
     int heartbeats;
 
     Client(String query) {
-      var headers = Map.of("authorization", "Bearer app", "accept", "text/event-stream");
+      this(query, "");
+    }
+
+    Client(String query, String lastId) {
+      var headers =
+          Map.of(
+              "authorization",
+              "Bearer app",
+              "accept",
+              "text/event-stream",
+              "last-event-id",
+              lastId);
       gateway.get(
           "/v1/counters?" + query,
           headers,
@@ -61,6 +97,7 @@ class WatcherScenariosTest {
       String text = new String(chunk, UTF_8);
       hasEnded = text.isEmpty();
       if (text.startsWith("id: ")) {
+        arrivalNanos.add(world.nanoTime());
         events.add(JsonMapper.shared().readTree(text.split("\ndata: ", -1)[1]));
       } else if (!hasEnded) {
         heartbeats++;
@@ -113,28 +150,103 @@ class WatcherScenariosTest {
   }
 
   @Test
-  void anEventHasTheOwnWritesFromBeforeTheLastOneThoughTheCutsTrail() {
+  void everyEventHasTheViewersSavedWritesThoughTheCutsTrail() {
+    makeTheCutsTrail();
+    Client client = new Client("posts=" + POST + "&viewer=" + CROWD);
+    List<Long> savedNanos = new ArrayList<>();
+    for (int id = 1; id <= 100; id++) {
+      app.save(EAST, app.like(CROWD, id, AUTHOR, 1));
+      savedNanos.add(world.nanoTime());
+      world.runFor(Duration.ofMillis(id % 20 == 0 ? 2500 : 100));
+    }
+
+    List<Long> shown = client.likes();
+    assertThat(shown).hasSizeGreaterThan(3).isSorted().endsWith(100L);
+    for (int event = 0; event < shown.size(); event++) {
+      long readAt = client.arrivalNanos.get(event) - LONGEST_READ.toNanos();
+      assertThat(shown.get(event))
+          .isGreaterThanOrEqualTo(savedNanos.stream().filter(at -> at < readAt).count());
+    }
+  }
+
+  @Test
+  void aViewerWhoWritesNothingDelaysNoEventThoughTheCutsTrail() {
+    makeTheCutsTrail();
+    Client plain = new Client("posts=" + POST);
+    List<Client> viewers =
+        LongStream.range(1, 50)
+            .mapToObj(user -> new Client("posts=" + POST + "&viewer=" + (CROWD + user)))
+            .toList();
+    world.runFor(SECOND);
+    AtomicInteger ownReads = new AtomicInteger();
+    world.setLoss((from, _, method) -> {
+      ownReads.addAndGet(from == gateway.number && method.equals(LogApi.OWN_WRITES.name()) ? 1 : 0);
+      return false;
+    });
+    for (int id = 1; id <= 100; id++) {
+      app.save(EAST, app.like(CROWD, id, AUTHOR, 1));
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(viewers)
+        .allSatisfy(
+            viewer -> assertThat(viewer.events.size()).isCloseTo(plain.events.size(), within(2)));
+    assertThat(ownReads).hasValue(0);
+  }
+
+  @Test
+  void aLogOfAnOlderReleaseStillGivesTheViewersWrites() {
+    makeTheCutsTrail();
+    Arrays.stream(cluster.nodes(EAST, Role.LOG))
+        .forEach(log -> world.withdraw(log, StreamApi.WRITERS));
+    Client client = new Client("posts=" + POST + "&viewer=" + CROWD);
+    world.runFor(SECOND);
+    app.save(EAST, app.like(CROWD, 1, AUTHOR, 1));
+    world.runFor(Duration.ofMillis(500));
+    assertThat(client.likes()).containsExactly(0L, 1L);
+  }
+
+  private void makeTheCutsTrail() {
     for (int log : cluster.nodes(EAST, Role.LOG)) {
       for (int control : cluster.nodes(EAST, Role.CONTROL)) {
         world.setDelay(log, control, Duration.ofMillis(600), Duration.ZERO);
       }
     }
-    Client client = new Client("posts=" + POST + "&viewer=" + CROWD);
-    List<Integer> eventsBeforeEachLike = new ArrayList<>();
-    for (int id = 1; id <= 100; id++) {
-      app.save(EAST, app.like(CROWD, id, AUTHOR, 1));
-      eventsBeforeEachLike.add(client.events.size());
-      world.runFor(Duration.ofMillis(100));
-    }
+  }
 
-    List<Long> shown = client.likes();
-    assertThat(shown).hasSizeGreaterThan(3);
-    for (int event = 1; event < shown.size(); event++) {
-      int previous = event - 1;
-      assertThat(shown.get(event))
-          .isGreaterThanOrEqualTo(
-              eventsBeforeEachLike.stream().filter(events -> events <= previous).count());
-    }
+  @Test
+  void aStandardClientsLastIdKeepsItsCountersFromFalling() {
+    cluster.cutLink();
+    app.save(WEST, app.like(CROWD, 1, AUTHOR, 1));
+    world.runFor(Duration.ofSeconds(4));
+    String id = app.get(WEST, "/v1/counters?posts=" + POST).headerMap().get("Feedshift-Session");
+    Client early = new Client("posts=" + POST, id);
+    world.runFor(Duration.ofSeconds(4));
+    assertThat(early.response.status()).isEqualTo(503);
+
+    world.heal();
+    world.runFor(Duration.ofSeconds(10));
+    Client later = new Client("posts=" + POST, id);
+    world.runFor(SECOND);
+    assertThat(later.likes()).containsExactly(1L);
+  }
+
+  @Test
+  void aDeadShardEndsOnlyItsOwnWatchers() {
+    List<String> queries = App.each(CROWD, 40, user -> "users=" + user);
+    List<Client> clients = queries.stream().map(Client::new).toList();
+    world.runFor(SECOND);
+    cluster.kill(cluster.nodes(EAST, Role.LIST)[0]);
+    world.runFor(Duration.ofSeconds(8));
+
+    List<Boolean> readsFail =
+        queries.stream()
+            .map(query -> new Http.Call("GET", "/v1/counters?" + query, "app", null, new byte[0]))
+            .map(call -> cluster.call(gateway.number, call).status() != 200)
+            .toList();
+    assertThat(readsFail).contains(true, false);
+    assertThat(clients.stream().map(client -> client.hasEnded))
+        .containsExactlyElementsOf(readsFail);
   }
 
   @Test

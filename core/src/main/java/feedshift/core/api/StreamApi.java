@@ -4,7 +4,7 @@ import feedshift.core.event.EventType;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Method;
 
-/** The call by which a gateway reads the log for {@code GET /v1/stream}. */
+/** The calls by which a gateway asks the log for the stream and for watchers of counters. */
 public final class StreamApi {
   private StreamApi() {}
 
@@ -14,6 +14,18 @@ public final class StreamApi {
    */
   public static final Method<ReadQuery, LogApi.Events> READ =
       Method.of(930, "stream", ReadQuery.class, LogApi.Events.class);
+
+  /**
+   * Which of some users may have written lately, from one current replica. Any two replicas'
+   * answers together name everyone who has an acknowledged write there.
+   */
+  public static final Method<WritersQuery, Writers> WRITERS =
+      Method.of(938, "writers", WritersQuery.class, Writers.class);
+
+  /** Asks about the users' events at or after a position of the partition's home stream. */
+  public record WritersQuery(int partition, long[] users, long homePosition) {}
+
+  public record Writers(long[] users) {}
 
   /** The answer ends with the event that reaches either limit. */
   public record ReadQuery(LogApi.EventsQuery range, Filter filter, int mostEvents, int mostBytes) {}

@@ -15,6 +15,7 @@ public final class CountsBatch {
   private final Map<Long, Integer> restaurants = new LinkedHashMap<>();
   private final Map<Query.PostId, Integer> posts = new LinkedHashMap<>();
   private @Nullable Values shown;
+  private long ownWritesEnd;
 
   /** One query's share of the batch. Its methods work once the read has succeeded. */
   public final class Share {
@@ -54,6 +55,11 @@ public final class CountsBatch {
     return users.size() + restaurants.size() + posts.size();
   }
 
+  /** The {@link Overlay#homePosition} of the viewer's writes that the read has shown. */
+  public long ownWritesEnd() {
+    return ownWritesEnd;
+  }
+
   /** The answer for one attempt at the read. Its response is empty, and leaves the values here. */
   public Answer newAnswer() {
     Values values =
@@ -61,6 +67,14 @@ public final class CountsBatch {
                 new Query.Counts(ids(users), ids(restaurants), List.copyOf(posts.keySet()), false))
             .values();
     return new Answer() {
+      private long overlayEnd;
+
+      @Override
+      public boolean take(Overlay overlay) {
+        overlayEnd = overlay.homePosition();
+        return Answer.super.take(overlay);
+      }
+
       @Override
       public Values values() {
         return values;
@@ -69,6 +83,7 @@ public final class CountsBatch {
       @Override
       public Response toResponse(JsonOut json) {
         shown = values;
+        ownWritesEnd = overlayEnd;
         return Response.json(200, json);
       }
     };

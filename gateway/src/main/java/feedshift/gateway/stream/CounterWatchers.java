@@ -25,12 +25,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's watchers of counters. It reads the counters of many watchers in one ordinary read, so
- * their answers keep the rules of every other read, and cost the stores few calls.
+ * their answers keep the rules of every other read, and cost the stores few calls. Only the
+ * watchers of a viewer whose own writes the cut may lack get a read with that viewer.
  */
 public final class CounterWatchers {
   public static final String CONTENT_TYPE = "text/event-stream";
@@ -55,16 +57,24 @@ public final class CounterWatchers {
   private static final Request BATCH_REQUEST =
       new Request("GET", "/v1/counters", _ -> null, new byte[0], "watchers");
 
+  /** What the watchers of one read have in common. */
+  private record Kind(@Nullable View view, long viewer) {}
+
   private final GatewayNode node;
   private final Host host;
   private final Loop loop;
   private final ReadLoop readLoop;
+  private final RecentWriters writers;
   private final JsonOut scratch = new JsonOut();
   private final int mostSubjects;
 
-  /** All watchers but those whose read is under way, by the time at which they are due. */
+  /** The watchers that wait for their turn, by the time at which they are due. */
   private final ArrayDeque<Watcher> queue = new ArrayDeque<>();
 
+  /** Those whose read is about to begin. */
+  private Map<Kind, List<Watcher>> sorted = new LinkedHashMap<>();
+
+  private int openQuestions;
   private int subjects;
   private boolean isTicking;
 
@@ -73,6 +83,7 @@ public final class CounterWatchers {
     this.loop = loop;
     this.readLoop = readLoop;
     host = node.host();
+    writers = new RecentWriters(node, loop);
     mostSubjects =
         Math.clamp(
             host.heapBytes() / host.cores() / HEAP_BYTES_PER_SUBJECT,
@@ -91,13 +102,20 @@ public final class CounterWatchers {
   public void watch(
       Exchange exchange,
       Query.Counts counts,
-      boolean hasViewer,
+      long viewer,
       @Nullable View view,
       BooleanSupplier hasToken) {
     UpgradeGate.require(node, ClusterVersion.V0_11_0, "watching counters");
+    String lastId = exchange.request().header("last-event-id");
+    if (lastId != null && !lastId.isEmpty()) {
+      // A standard client sends this by itself when it opens the answer again.
+      Session seen = Session.decode(node.layout(), lastId);
+      seen.follow(node);
+      exchange.session().join(seen);
+    }
     BooleanSupplier isAbandoned = exchange.request().isAbandoned();
     BooleanSupplier isWanted = () -> hasToken.getAsBoolean() && !isAbandoned.getAsBoolean();
-    Watcher watcher = new Watcher(host, counts, hasViewer, view, exchange.session(), isWanted);
+    Watcher watcher = new Watcher(host, counts, viewer, view, exchange.session(), isWanted);
     exchange.filterAnswer(first -> first.status() == 200 ? open(watcher, first) : first);
   }
 
@@ -122,7 +140,7 @@ public final class CounterWatchers {
   }
 
   private void keepTicking() {
-    if (!isTicking && !queue.isEmpty()) {
+    if (!isTicking && !(queue.isEmpty() && sorted.isEmpty())) {
       isTicking = true;
       loop.schedule(TICK, this::tick);
     }
@@ -130,44 +148,31 @@ public final class CounterWatchers {
 
   private void tick() {
     isTicking = false;
-    List<Watcher> due = takeDue();
-    readInBatches(due, null);
-    readInBatches(due, View.LIKES);
+    // These have waited long enough for the other partitions' answers.
+    readSorted();
+    Cut cut = node.safeCut();
+    Map<Integer, List<Watcher>> inDoubt = new TreeMap<>();
+    for (Watcher watcher : takeDue(cut)) {
+      if (watcher.viewer == Session.NOBODY) {
+        sort(watcher, false);
+      } else if (!watcher.session.isMetBy(cut, node.dc(), Session.NOBODY)) {
+        sort(watcher, true);
+      } else {
+        int partition = node.layout().partitionOf(watcher.viewer);
+        inDoubt.computeIfAbsent(partition, _ -> new ArrayList<>()).add(watcher);
+      }
+    }
+    openQuestions += inDoubt.size();
+    inDoubt.forEach((partition, watchers) -> sortByOwnWrites(partition, watchers, cut));
+    if (inDoubt.isEmpty()) {
+      readSorted();
+    }
     keepTicking();
   }
 
-  /** Reads for those of the watchers who include just that view. */
-  private void readInBatches(List<Watcher> due, @Nullable View view) {
-    Map<Watcher, CountsBatch.Share> members = new LinkedHashMap<>();
-    CountsBatch batch = new CountsBatch();
-    for (Watcher watcher : due) {
-      if (watcher.view == view) {
-        members.put(watcher, batch.add(watcher.counts));
-      }
-      if (Math.max(batch.subjects(), members.size()) >= BATCH_SUBJECTS) {
-        read(members, batch, view);
-        members = new LinkedHashMap<>();
-        batch = new CountsBatch();
-      }
-    }
-    if (!members.isEmpty()) {
-      read(members, batch, view);
-    }
-  }
-
-  /**
-   * A shared read has no viewer. So a watcher is passed over until the cut holds the own writes
-   * that its first answer showed, and those that its viewer may have made before its last event.
-   */
-  private boolean holdsOwnWrites(Cut cut, Watcher watcher) {
-    return watcher.session.isMetBy(cut, node.dc(), Session.NOBODY)
-        && (!watcher.hasViewer
-            || node.freshness().holdsHomeWritesBefore(watcher.listeningSinceNanos, cut));
-  }
-
-  private List<Watcher> takeDue() {
+  private List<Watcher> takeDue(Cut cut) {
     long now = host.nanoTime();
-    Cut cut = node.safeCut();
+    String history = node.history();
     List<Watcher> due = new ArrayList<>();
     List<Watcher> ahead = new ArrayList<>();
     int taken = 0;
@@ -177,7 +182,8 @@ public final class CounterWatchers {
         end(watcher);
       } else if (!watcher.isListening()) {
         enqueue(watcher, now);
-      } else if (holdsOwnWrites(cut, watcher)) {
+      } else if (watcher.session.isMetBy(cut, node.dc(), watcher.viewer)) {
+        watcher.history = history;
         due.add(watcher);
         taken += weightOf(watcher);
       } else if (now - watcher.dueNanos < StreamRead.CUT_DEADLINE.toNanos()) {
@@ -190,9 +196,48 @@ public final class CounterWatchers {
     return due;
   }
 
-  private void read(
-      Map<Watcher, CountsBatch.Share> members, CountsBatch batch, @Nullable View view) {
-    String history = node.history();
+  private void sortByOwnWrites(int partition, List<Watcher> watchers, Cut cut) {
+    writers.ask(
+        partition,
+        watchers.stream().mapToLong(watcher -> watcher.viewer).toArray(),
+        cut,
+        hasWritten -> {
+          watchers.forEach(watcher -> sort(watcher, hasWritten.test(watcher.viewer)));
+          if (--openQuestions == 0) {
+            readSorted();
+          }
+          keepTicking();
+        });
+  }
+
+  private void sort(Watcher watcher, boolean needsViewer) {
+    Kind kind = new Kind(watcher.view, needsViewer ? watcher.viewer : Session.NOBODY);
+    sorted.computeIfAbsent(kind, _ -> new ArrayList<>()).add(watcher);
+  }
+
+  private void readSorted() {
+    Map<Kind, List<Watcher>> all = sorted;
+    sorted = new LinkedHashMap<>();
+    all.forEach(this::readInBatches);
+  }
+
+  private void readInBatches(Kind kind, List<Watcher> watchers) {
+    Map<Watcher, CountsBatch.Share> members = new LinkedHashMap<>();
+    CountsBatch batch = new CountsBatch();
+    for (Watcher watcher : watchers) {
+      members.put(watcher, batch.add(watcher.counts));
+      if (Math.max(batch.subjects(), members.size()) >= BATCH_SUBJECTS) {
+        read(kind, members, batch);
+        members = new LinkedHashMap<>();
+        batch = new CountsBatch();
+      }
+    }
+    if (!members.isEmpty()) {
+      read(kind, members, batch);
+    }
+  }
+
+  private void read(Kind kind, Map<Watcher, CountsBatch.Share> members, CountsBatch batch) {
     long startNanos = host.nanoTime();
     Exchange exchange =
         new Exchange(
@@ -200,7 +245,16 @@ public final class CounterWatchers {
             node,
             loop,
             scratch,
-            response -> deliver(members, response, startNanos, history));
+            response -> {
+              if (response.status() == 200) {
+                deliver(kind, members, batch, response, startNanos);
+              } else if (members.size() == 1) {
+                members.keySet().forEach(this::end);
+              } else {
+                // One subject on a shard that is down must not end the other watchers.
+                members.keySet().forEach(watcher -> readInBatches(kind, List.of(watcher)));
+              }
+            });
     try {
       node.requireServing();
       readLoop.run(
@@ -209,9 +263,9 @@ public final class CounterWatchers {
               reads.start(
                   exchange,
                   new Query.Watched(batch),
-                  view,
-                  new Included(view != null, false),
-                  Session.NOBODY,
+                  kind.view,
+                  new Included(kind.view != null, false),
+                  kind.viewer,
                   true));
     } catch (Problem problem) {
       exchange.fail(problem);
@@ -219,15 +273,22 @@ public final class CounterWatchers {
   }
 
   private void deliver(
-      Map<Watcher, CountsBatch.Share> members, Response response, long startNanos, String history) {
+      Kind kind,
+      Map<Watcher, CountsBatch.Share> members,
+      CountsBatch batch,
+      Response response,
+      long startNanos) {
     String behind = response.headers().get(Freshness.HEADER);
     Cut cut = node.safeCut();
-    // The read's cut may be of a later history than the one that each session was checked against.
-    boolean isRight = response.status() == 200 && node.history().equals(history);
+    String history = node.history();
     for (var member : members.entrySet()) {
       Watcher watcher = member.getKey();
-      if (isRight && !watcher.session.hasLostAnything()) {
+      // The read's cut may be of a later history than the one that the session was checked against.
+      if (watcher.history.equals(history) && !watcher.session.hasLostAnything()) {
         watcher.session.saw(cut);
+        if (batch.ownWritesEnd() > 0) {
+          watcher.session.wrote(kind.viewer, node.dc(), batch.ownWritesEnd());
+        }
         watcher.update(member.getValue(), behind, scratch);
         enqueue(watcher, startNanos);
       } else {

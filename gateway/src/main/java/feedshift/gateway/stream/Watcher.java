@@ -25,15 +25,15 @@ final class Watcher implements Response.Stream {
   private static final String HEARTBEAT = ":\n\n";
 
   final Query.Counts counts;
-  final boolean hasViewer;
+  final long viewer;
   final @Nullable View view;
   final Session session;
 
   /** When its counters are to be read next. */
   long dueNanos;
 
-  /** When its client became ready for the next event. */
-  long listeningSinceNanos;
+  /** The cluster's history when its session was last checked. */
+  String history = "";
 
   private final Host host;
   private final BooleanSupplier isWanted;
@@ -53,13 +53,13 @@ final class Watcher implements Response.Stream {
   Watcher(
       Host host,
       Query.Counts counts,
-      boolean hasViewer,
+      long viewer,
       @Nullable View view,
       Session session,
       BooleanSupplier isWanted) {
     this.host = host;
     this.counts = counts;
-    this.hasViewer = hasViewer;
+    this.viewer = viewer;
     this.view = view;
     this.session = session;
     this.isWanted = isWanted;
@@ -103,7 +103,6 @@ final class Watcher implements Response.Stream {
   @Override
   public void next(Consumer<byte[]> onChunk, Runnable onFailure) {
     client = onChunk;
-    listeningSinceNanos = host.nanoTime();
     flush();
   }
 

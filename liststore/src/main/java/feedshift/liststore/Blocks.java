@@ -2,8 +2,11 @@ package feedshift.liststore;
 
 import feedshift.engine.Packing;
 import feedshift.engine.Table;
+import feedshift.runtime.DamagedData;
 import java.lang.invoke.VarHandle;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's blocks: their layout, and their life from being taken to being freed.
@@ -63,12 +66,32 @@ final class Blocks {
   /** The most content of a short block, and that of every piece but a chain's last. */
   final int pieceBytes;
 
-  Blocks(Pages pages, Supplier<Packing.Level> packing) {
+  private volatile @Nullable DamagedData damage;
+
+  Blocks(Pages pages, Supplier<Packing.Level> packing, Consumer<DamagedData> onDamage) {
     this.packing = packing;
     this.pages = pages;
-    allocator = new Allocator(pages);
+    allocator = new Allocator(pages, found -> { damage = found; onDamage.accept(found); });
     retired = new Retired(pages, allocator);
     pieceBytes = allocator.mostBlockBytes() - PIECE_HEAD_BYTES;
+  }
+
+  /** Does work that a damaged store can go without, since its owner is about to close it. */
+  void tidy(Runnable work) {
+    try {
+      requireSound();
+      work.run();
+    } catch (DamagedData _) {
+      // The owner has been told.
+    }
+  }
+
+  /** Damage may have stopped a write halfway, so no block is taken or freed after it. */
+  void requireSound() {
+    DamagedData found = damage;
+    if (found != null) {
+      throw found;
+    }
   }
 
   static int headBytes(Table table) {

@@ -137,9 +137,12 @@ final class Index {
     }
   }
 
-  /** Notes the start of the first block nearby that has the hash. */
+  /** Notes the start of the first block nearby that has the hash. It meets no damage. */
   void noteBlock(long hash, Lines lines) {
     long bucket = bucket(hash);
+    if (pages.isOnDisk((int) bucket)) {
+      return;
+    }
     long slot;
     for (int at = home(hash, bucket); at < slots(bucket) && (slot = slot(bucket, at)) != 0; at++) {
       if (slot >>> Integer.SIZE == hash) {

@@ -48,7 +48,10 @@ final class KeysAhead {
     }
     lines.touch();
     for (int i = 0; i < count; i++) {
-      noteBlock(i);
+      // A slot on the disk may be damaged, and then leads anywhere.
+      if (!pages.isOnDisk((int) buckets[i])) {
+        noteBlock(i);
+      }
     }
     lines.touch();
     count = 0;

@@ -4,7 +4,7 @@
  *
  * <ul>
  *   <li>Memory: the {@link Allocator} cuts pages into {@link Blocks}, and each table's {@link
- *       Index} finds a key's newest one.
+ *       Index} finds a key's newest one. Pages in the {@link Overflow} are {@link CheckedPages}.
  *   <li>Writing: a {@link Batch} is built with a {@link BlockWriter} and {@link Drafts}, and the
  *       {@link Appender} adds it. What it replaces is {@link Retired}, and the {@link Compactor}
  *       gives more memory back.

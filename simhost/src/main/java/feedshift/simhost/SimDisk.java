@@ -89,6 +89,12 @@ public final class SimDisk implements Disk {
     return nameless.stream().map(file -> file.toArray(ValueLayout.JAVA_BYTE)).toList();
   }
 
+  /** Changes one bit of such a file. */
+  public void damageNameless(int file, long offset, int bit) {
+    MemorySegment bytes = nameless.get(file);
+    bytes.set(ValueLayout.JAVA_BYTE, offset, (byte) (bytes.get(ValueLayout.JAVA_BYTE, offset) ^ 1 << bit));
+  }
+
   /** The path of every file, at any depth. */
   public List<String> files() {
     return List.copyOf(volume.files().keySet());

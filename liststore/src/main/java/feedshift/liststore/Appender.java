@@ -2,7 +2,6 @@ package feedshift.liststore;
 
 import feedshift.engine.Table;
 import feedshift.engine.Touches;
-import feedshift.runtime.ByteWriter;
 import feedshift.views.feeds.Chunk;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +28,8 @@ final class Appender {
   private final Parts parts;
   private final BlockWriter writer;
   private final ShortSums shortSums;
-  private final Content older;
-  private final Content newer;
+  private final CellSums cells;
   private final Chunk chunk = new Chunk();
-  private final ByteWriter sum = new ByteWriter();
   private final int[] added = new int[Touches.BATCH];
   private final Index[] indexes = new Index[Touches.BATCH];
   private final long[] hashes = new long[Touches.BATCH];
@@ -44,7 +41,8 @@ final class Appender {
    * {@code onMarkers} gets each feed that is given markers, which may void any of its entries, or
    * that has very many removals.
    */
-  Appender(Blocks blocks, Index[] tables, ObjLongConsumer<Index> onMarkers) {
+  Appender(Blocks blocks, Index[] tables, CellSums cells, ObjLongConsumer<Index> onMarkers) {
+    this.cells = cells;
     this.blocks = blocks;
     this.tables = tables;
     this.onMarkers = onMarkers;
@@ -52,8 +50,6 @@ final class Appender {
     parts = new Parts(blocks);
     writer = new BlockWriter(blocks, tables[0].table);
     shortSums = new ShortSums(blocks);
-    older = new Content(blocks);
-    newer = new Content(blocks);
   }
 
   /** The sum of all feeds' {@link Blocks#voids}. */
@@ -94,13 +90,19 @@ final class Appender {
     int at = index.find(bucket, hash, blocks.row(block), blocks.column(table, block));
     int top = at < 0 ? 0 : (int) index.slot(bucket, at);
     int newest =
-        top == 0 ? block : table.readByRow() ? addLink(index, block, top) : sum(table, block, top);
+        top == 0
+            ? block
+            : table.readByRow() ? addLink(index, block, top) : cells.add(table, block, top);
+    boolean isAddition = top != 0 && newest == block && !table.readByRow();
     if (isDraft && newest == block) {
       newest = blocks.copy(block, Blocks.headBytes(table) + blocks.length(block));
     } else if (!isDraft && newest != block) {
       blocks.free(block);
     }
     blocks.stamp(newest, top, version);
+    if (isAddition) {
+      blocks.makeAddition(newest);
+    }
     ChangedKeys keys = changed;
     if (keys != null) {
       keys.note(table.id(), top, newest);
@@ -110,20 +112,6 @@ final class Appender {
     } else {
       index.show(bucket, at, hash, newest);
     }
-  }
-
-  private int sum(Table table, int block, int top) {
-    int summed = shortSums.sumCells(table, block, top);
-    if (summed != 0) {
-      blocks.retire(top);
-      return summed;
-    }
-    ((Table.CellMerger) table.merger())
-        .merge(older.open(table, top).all(), newer.open(table, block).all(), sum.clear());
-    writer.start(table, blocks.row(top), blocks.column(table, top));
-    writer.add(0, 0, sum.array(), 0, sum.size());
-    blocks.retireWithPieces(top);
-    return writer.finish();
   }
 
   private int addLink(Index index, int block, int top) {

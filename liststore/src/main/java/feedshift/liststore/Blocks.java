@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * One shard's blocks: their layout, and their life from being taken to being freed.
  *
  * <p>A key's block names the block that was its newest <em>before</em> it, for readers of older
- * versions, and the one <em>below</em> it, with the rest of its row. Long content lies in a chain
- * of <em>pieces</em>. Once readers can reach a block its content never changes, and its pointers
- * only to equal copies. A block that is replaced is {@link Retired} until no reader can reach it.
+ * versions, and the one <em>below</em> it, with the rest of its row. A cell has none below, unless
+ * it is an addition to the one before it. Long content lies in a chain of <em>pieces</em>. Once
+ * readers can reach a block its content never changes, and its pointers only to equal copies. A
+ * block that is replaced is {@link Retired} until no reader can reach it.
  */
 final class Blocks {
   /** What a block is. All of them name their key, so the compactor can find what points at them. */
@@ -51,6 +52,12 @@ final class Blocks {
 
   private static final int MOST_COPIED_BY_WORDS = 96;
   private static final int TYPE_BITS = 2;
+
+  /**
+   * The bit of a kind that marks an addition; see {@link CellSums}. It leaves room for 32 tables.
+   */
+  private static final int ADDITION = 0x80;
+
   private static final int MOST_VOIDS = 0xffff;
 
   final Pages pages;
@@ -71,7 +78,13 @@ final class Blocks {
   Blocks(Pages pages, Supplier<Packing.Level> packing, Consumer<DamagedData> onDamage) {
     this.packing = packing;
     this.pages = pages;
-    allocator = new Allocator(pages, found -> { damage = found; onDamage.accept(found); });
+    allocator =
+        new Allocator(
+            pages,
+            found -> {
+              damage = found;
+              onDamage.accept(found);
+            });
     retired = new Retired(pages, allocator);
     pieceBytes = allocator.mostBlockBytes() - PIECE_HEAD_BYTES;
   }
@@ -160,7 +173,15 @@ final class Blocks {
     pages.setByte(block, VERSION + Integer.BYTES, (int) (version >>> Integer.SIZE));
   }
 
-  /** The same among its row's links. Returns how many of the void entries it can count. */
+  /** Has a cell's block that no reader can reach yet add to the one before it. */
+  void makeAddition(int block) {
+    pages.setByte(block, KIND, kind(block) | ADDITION);
+  }
+
+  /**
+   * Gives such a block its place among its row's links. Returns how many of the void entries it can
+   * count.
+   */
   int stack(int block, int below, int voids) {
     pages.setInt(block, BELOW, below);
     int counted = Math.min(voids, MOST_VOIDS);
@@ -168,7 +189,7 @@ final class Blocks {
     return counted;
   }
 
-  /** Reads {@link #BELOW} or {@link #MORE}. */
+  /** Reads a field that may change under readers. */
   int pointer(int block, int field) {
     int target = pages.getInt(block, field);
     VarHandle.acquireFence();
@@ -189,7 +210,7 @@ final class Blocks {
   }
 
   int tableId(int block) {
-    return kind(block) >>> TYPE_BITS;
+    return (kind(block) & ~ADDITION) >>> TYPE_BITS;
   }
 
   long row(int block) {
@@ -201,7 +222,7 @@ final class Blocks {
   }
 
   int before(int block) {
-    return pages.getInt(block, BEFORE);
+    return pointer(block, BEFORE);
   }
 
   long version(int block) {
@@ -210,7 +231,13 @@ final class Blocks {
   }
 
   int below(Table table, int block) {
-    return table.readByRow() ? pointer(block, BELOW) : 0;
+    return table.readByRow() || (kind(block) & ADDITION) != 0
+        ? pointer(block, belowField(table))
+        : 0;
+  }
+
+  static int belowField(Table table) {
+    return table.readByRow() ? BELOW : BEFORE;
   }
 
   /** The next piece, or 0. */

@@ -8,8 +8,9 @@ import java.util.stream.Stream;
 
 /**
  * Gives memory back, a little in each call. It joins feeds whose removals and markers void entries,
- * and it empties sparse pages by moving their blocks. A busy store with room to spare puts up with
- * more of both, since its appends join rows and fill gaps anyway.
+ * makes the {@link CellSums} that were put off, and empties sparse pages by moving their blocks. A
+ * busy store with room to spare puts up with more of both, since its appends join rows and fill
+ * gaps anyway.
  */
 final class Compactor {
   /** About what a removal and its entry take. */
@@ -38,7 +39,7 @@ final class Compactor {
   /** While pages are short it does more, and the lag that this adds slows the writers. */
   private static final int SHORT_WORK_PART = 256;
 
-  private static final int VISIT_WORK = 64;
+  static final int VISIT_WORK = 64;
 
   /** Feeds with markers are joined at once, for their readers. A sweep finds any beyond these. */
   private static final int LEAST_MARKED = 512;
@@ -49,6 +50,7 @@ final class Compactor {
   private final Allocator allocator;
   private final Index[] tables;
   private final LongLinkedOpenCustomHashSet[] marked;
+  private final CellSums cells;
   private final Appender appender;
 
   /** Where the sweep for void entries stands. It is over at the end of the tables. */
@@ -72,7 +74,8 @@ final class Compactor {
         Stream.generate(() -> new LongLinkedOpenCustomHashSet(0, SecretHash.IDS))
             .limit(tables.length)
             .toArray(LongLinkedOpenCustomHashSet[]::new);
-    appender = new Appender(blocks, tables, this::mark);
+    cells = new CellSums(blocks, tables);
+    appender = new Appender(blocks, tables, cells, this::mark);
     sweptTables = tables.length;
   }
 
@@ -97,6 +100,7 @@ final class Compactor {
   boolean isDone() {
     return sweptTables == tables.length
         && !isSweepDue
+        && cells.isDone()
         && !hasVoids(true)
         && !hasGaps(true)
         && Stream.of(marked).allMatch(LongLinkedOpenCustomHashSet::isEmpty);
@@ -118,6 +122,7 @@ final class Compactor {
     emptySparsePages(
         isEager,
         isEager ? allocator::isSparse : page -> allocator.hasGapsOver(page, BUSY_GAP_PART / 2));
+    credit = cells.catchUp(credit);
   }
 
   /**
@@ -233,7 +238,8 @@ final class Compactor {
       for (int owner = link; owner != 0; owner = isPiece ? blocks.more(owner) : 0) {
         credit -= VISIT_WORK;
         if ((isPiece ? blocks.more(owner) : blocks.below(index.table, owner)) == block) {
-          blocks.point(owner, isPiece ? Blocks.MORE : Blocks.BELOW, blocks.copy(block));
+          blocks.point(
+              owner, isPiece ? Blocks.MORE : Blocks.belowField(index.table), blocks.copy(block));
           blocks.retire(block);
           return;
         }

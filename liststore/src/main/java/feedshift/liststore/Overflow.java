@@ -2,6 +2,7 @@ package feedshift.liststore;
 
 import feedshift.runtime.Host;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +10,19 @@ import org.jspecify.annotations.Nullable;
  * may take. It keeps them until the process ends. Safe on any thread.
  */
 final class Overflow {
+  private static final long RETRY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Host host;
   private final long extentBytes;
   private final int mostExtents;
   private volatile int extents;
-  private volatile int offeredExtents;
   private volatile long freeDiskBytes;
 
-  /** A disk that has refused an extent is asked again only once it has more room than this. */
-  private volatile long refusedAtBytes;
+  /** Whether the disk has refused the last extent. Nothing more is offered until it gives one. */
+  private volatile boolean isRefused;
+
+  private volatile boolean isRetrying;
+  private volatile long retryAt;
 
   Overflow(Host host, long extentBytes, int mostExtents) {
     this.host = host;
@@ -25,15 +30,28 @@ final class Overflow {
     this.mostExtents = mostExtents;
   }
 
-  /** Offers half of the disk that would be free without it, since replays need scratch files. */
   void noteFreeDisk(long freeBytes) {
     freeDiskBytes = freeBytes;
-    offeredExtents =
-        hasRoom() ? (int) Math.min(mostExtents, (bytes() + freeBytes) / 2 / extentBytes) : 0;
+  }
+
+  /** Whether the caller is to call {@link #growAgain}. Only one thread asks. */
+  boolean takeTurnToRetry() {
+    if (!isRefused || isRetrying || host.nanoTime() - retryAt < 0) {
+      return false;
+    }
+    isRetrying = true;
+    return true;
   }
 
   private boolean hasRoom() {
-    return freeDiskBytes >= refusedAtBytes + extentBytes;
+    return freeDiskBytes >= extentBytes;
+  }
+
+  /** Half of the disk that would be free without it, since replays need scratch files. */
+  private long offeredExtents() {
+    return isRefused || !hasRoom()
+        ? 0
+        : Math.min(mostExtents, (bytes() + freeDiskBytes) / 2 / extentBytes);
   }
 
   int extents() {
@@ -46,7 +64,7 @@ final class Overflow {
 
   /** What it has, and what it offers for new writes. */
   long limitBytes() {
-    return Math.max(extents, offeredExtents) * extentBytes - rescueBytes();
+    return Math.max(extents, offeredExtents()) * extentBytes - rescueBytes();
   }
 
   /**
@@ -62,16 +80,26 @@ final class Overflow {
    * hold again what was accepted while the disk had more room.
    */
   synchronized @Nullable MemorySegment grow() {
+    return isRefused ? null : askDisk();
+  }
+
+  /** The same after a refusal. */
+  synchronized @Nullable MemorySegment growAgain() {
+    MemorySegment extent = askDisk();
+    isRetrying = false;
+    return extent;
+  }
+
+  private @Nullable MemorySegment askDisk() {
+    retryAt = host.nanoTime() + RETRY_NANOS;
     if (extents > mostExtents || !hasRoom()) {
       return null;
     }
     MemorySegment extent = host.mapOnDisk(extentBytes);
-    if (extent == null) {
-      refusedAtBytes = freeDiskBytes;
-      offeredExtents = 0;
-    } else {
-      freeDiskBytes = freeDiskBytes - extentBytes;
+    isRefused = extent == null;
+    if (extent != null) {
       extents = extents + 1;
+      freeDiskBytes = freeDiskBytes - extentBytes;
     }
     return extent;
   }

@@ -10,6 +10,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 final class Retired {
   private static final int LANES = 32;
 
+  /** Garbage that is not counted looks like data, for which the overflow would grow. */
+  private static final int MOST_UNCOUNTED_BYTES = 16 << 10;
+
   private final Pages pages;
   private final Allocator allocator;
   private final int[] firsts = new int[LANES];
@@ -25,6 +28,7 @@ final class Retired {
   private long dated;
   private long freed;
   private long bytes;
+  private long countedBytes;
 
   Retired(Pages pages, Allocator allocator) {
     this.pages = pages;
@@ -40,6 +44,9 @@ final class Retired {
     }
     lasts[lane] = block;
     bytes += allocator.bytes(block);
+    if (bytes - countedBytes > MOST_UNCOUNTED_BYTES) {
+      countAsGarbage();
+    }
   }
 
   /** Says from which moment on the blocks just added are not needed, and returns their number. */
@@ -83,7 +90,17 @@ final class Retired {
     }
   }
 
-  long bytes() {
+  /** Tells the node's pages how many bytes will come back by themselves, and returns that. */
+  long countAsGarbage() {
+    if (bytes != countedBytes) {
+      pages.addGarbage(bytes - countedBytes);
+      countedBytes = bytes;
+    }
     return bytes;
+  }
+
+  /** For a store whose pages have all gone back. */
+  void forget() {
+    bytes = 0;
   }
 }

@@ -41,6 +41,7 @@ final class ShortSums {
             newerCell.wrap(newer, head, newerLength),
             sum.clear().put(newer, 0, head));
     int length = sum.size() - head;
+    blocks.allocator.use = CellSums.useFor(length, newerLength);
     // The last word is written whole.
     return length > blocks.pieceBytes
         ? 0

@@ -3,6 +3,7 @@ package feedshift.liststore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.simhost.SimWorld;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class OverflowTest {
@@ -28,15 +29,24 @@ class OverflowTest {
   }
 
   @Test
-  void aDiskThatRefusesIsOfferedAgainOnlyOnceItHasMoreRoom() {
+  void aDiskThatRefusesIsOfferedAgainOnceItHasGivenAnExtent() {
     world.disk(0).setCapacity(0);
     overflow.noteFreeDisk(6 * EXTENT_BYTES);
     assertThat(growAll()).isZero();
-    overflow.noteFreeDisk(6 * EXTENT_BYTES);
+    assertThat(overflow.takeTurnToRetry()).isFalse();
+
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(overflow.takeTurnToRetry()).isTrue();
+    assertThat(overflow.growAgain()).isNull();
+    overflow.noteFreeDisk(8 * EXTENT_BYTES);
     assertThat(overflow.limitBytes()).isZero();
 
-    overflow.noteFreeDisk(8 * EXTENT_BYTES);
-    assertThat(overflow.limitBytes()).isEqualTo(4 * EXTENT_BYTES);
+    world.disk(0).setCapacity(1 << 20);
+    overflow.noteFreeDisk(6 * EXTENT_BYTES);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(overflow.takeTurnToRetry()).isTrue();
+    assertThat(overflow.growAgain()).isNotNull();
+    assertThat(overflow.limitBytes()).isEqualTo(3 * EXTENT_BYTES);
   }
 
   private int growAll() {

@@ -33,6 +33,7 @@ public final class SimDisk implements Disk {
   }
 
   private final List<MemorySegment> nameless = new ArrayList<>();
+  private boolean refusesNameless;
   private final Volume volume = new Volume();
   private final SimFolder root = new SimFolder(volume, List.of());
 
@@ -73,11 +74,16 @@ public final class SimDisk implements Disk {
   }
 
   @Nullable MemorySegment mapNameless(long bytes) {
-    if (bytes > freeBytes()) {
+    if (bytes > freeBytes() || refusesNameless) {
       return null;
     }
     nameless.add(Arena.ofAuto().allocate(bytes, Long.BYTES));
     return nameless.getLast();
+  }
+
+  /** Has the disk refuse files that have no name whatever its room, as if it had no inodes left. */
+  public void setRefusesNameless(boolean refuses) {
+    refusesNameless = refuses;
   }
 
   void dropNameless() {
@@ -92,7 +98,10 @@ public final class SimDisk implements Disk {
   /** Changes one bit of such a file. */
   public void damageNameless(int file, long offset, int bit) {
     MemorySegment bytes = nameless.get(file);
-    bytes.set(ValueLayout.JAVA_BYTE, offset, (byte) (bytes.get(ValueLayout.JAVA_BYTE, offset) ^ 1 << bit));
+    bytes.set(
+        ValueLayout.JAVA_BYTE,
+        offset,
+        (byte) (bytes.get(ValueLayout.JAVA_BYTE, offset) ^ 1 << bit));
   }
 
   /** The path of every file, at any depth. */

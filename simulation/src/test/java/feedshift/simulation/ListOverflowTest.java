@@ -9,6 +9,7 @@ import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.core.sizing.ListBudget;
+import feedshift.simhost.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -57,6 +58,59 @@ class ListOverflowTest {
               .hasSize((int) POSTS)
               .allMatch(entry -> entry.get("text").asString().equals(TEXT));
           writeAtOnce(trial, POSTS, 10);
+        });
+  }
+
+  @Test
+  void aCopyWithDamagedTextsOnTheDiskIsBuiltAgainAndGivesNoWrongOne() {
+    play(
+        4,
+        trial -> {
+          SimDisk disk = trial.world.disk(trial.cluster.nodes(EAST, Role.LIST)[0]);
+          List<byte[]> files = disk.namelessFiles();
+          for (int file = 0; file < files.size(); file++) {
+            String bytes = new String(files.get(file), ISO_8859_1);
+            for (int at = 0; (at = bytes.indexOf("overflowing", at + 3000)) >= 0; ) {
+              disk.damageNameless(file, at, 0);
+            }
+          }
+          trial.clients.excusing(() -> {
+            int gateway = new App(trial.cluster).gateway(EAST);
+            // Its hot set would answer for the list node.
+            trial.cluster.kill(gateway);
+            trial.cluster.start(gateway);
+            assertThat(
+                    new App(trial.cluster)
+                        .feed(EAST, "/v1/restaurants/" + App.RESTAURANT + "/feed"))
+                .hasSize((int) POSTS)
+                .allMatch(entry -> entry.get("text").asString().equals(TEXT));
+            trial.world.runFor(Duration.ofSeconds(5));
+          });
+          writeAtOnce(trial, POSTS, 10);
+        });
+  }
+
+  @Test
+  void writesGoOnOnceADiskThatHadRefusedAFileIsWell() {
+    play(
+        5,
+        trial -> {
+          App app = new App(trial.cluster);
+          SimDisk disk = trial.world.disk(trial.cluster.nodes(EAST, Role.LIST)[0]);
+          long[] next = {POSTS};
+          trial.clients.excusing(() -> {
+            disk.setRefusesNameless(true);
+            Http.Reply reply;
+            do {
+              reply = app.once(EAST, App.write(List.of(app.review(CROWD + next[0]++, 0, TEXT))));
+              trial.world.runFor(Duration.ofMillis(50));
+            } while (reply.status() == 200);
+            trial.world.runFor(Duration.ofSeconds(5));
+            disk.setRefusesNameless(false);
+            trial.world.runFor(Duration.ofSeconds(5));
+            writeAtOnce(trial, next[0], 200);
+            assertThat(reply.text()).contains("whose disk takes only");
+          });
         });
   }
 

@@ -80,6 +80,22 @@ class ListRoomTest {
     assertThat(followersFeed()).hasSize((int) (posts - 10 * Math.ceilDiv(posts / 4, 10) + 1));
   }
 
+  @Test
+  void oneWriteOfHidesOfLongPostsEmptiesNoCopy() {
+    app.save(EAST, reviews(850));
+    world.runFor(Duration.ofSeconds(3));
+    int node = cluster.nodes(EAST, Role.LIST)[0];
+    world.disk(node).setRefusesNameless(true);
+    assertTaken(App.each(0, 850, post -> app.hide(author(post), nextId + post, post)));
+    for (int round = 0; round < 100; round++) {
+      world.runFor(Duration.ofMillis(30));
+      for (int shard = 0; shard < shape.shards(); shard++) {
+        assertThat(operator.shard(EAST, shard).get("detail").asString()).isEmpty();
+      }
+    }
+    assertThat(app.get(EAST, "/v1/users/" + author(0) + "/posts/0").status()).isEqualTo(451);
+  }
+
   /** All the feeds grow together, so their joins make several times the store's size in garbage. */
   @Test
   void aFastWriterWhoseDataFitsIsNeverToldThatTheStoreIsFull() {

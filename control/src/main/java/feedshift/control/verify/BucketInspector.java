@@ -37,7 +37,9 @@ public final class BucketInspector implements Verifier.Inspector {
   @Override
   public @Nullable String describe(BucketQuery bucket, int node, int otherNode) {
     if (node == StoreNodeTracker.SOURCE || otherNode == StoreNodeTracker.SOURCE) {
-      return "bucket %d, in the sum of all shards".formatted(bucket.bucket());
+      return bucket.bucket() < 0
+          ? "the filter of blocks, or the count of takedowns"
+          : "bucket %d, in the sum of all shards".formatted(bucket.bucket());
     }
     Inquiry inquiry = byShard.get(bucket.shard());
     if (inquiry == null || inquiry.cut != bucket.cut()) {

@@ -39,7 +39,7 @@ final class TiedViews {
     tied.addAll(of(number, shard));
     ALL.stream().filter(view -> !agreeIn(1 + view.ordinal(), reports)).forEach(tied::add);
     byShard.put(number, tied);
-    return agreeIn(0, reports);
+    return agreeIn(0, reports) && Digests.agreeInShardSums(reports);
   }
 
   List<View> of(int number, Shard shard) {

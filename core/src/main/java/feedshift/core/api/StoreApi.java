@@ -245,7 +245,10 @@ public final class StoreApi {
   public static final Method<BucketQuery, BucketRows> BUCKET =
       Method.of(62, "bucket", BucketQuery.class, BucketRows.class);
 
-  /** Asks about the element {@code bucket} of {@link ControlApi.CopyReport#digest}. */
+  /**
+   * Asks about the element {@code bucket} of {@link ControlApi.CopyReport#digest}, or if that is
+   * negative, the element {@code ~bucket} of its {@code shardSums}.
+   */
   public record BucketQuery(int shard, long cut, int bucket) {}
 
   /** The bucket's table, and each of its rows' key and hash, in no order. */

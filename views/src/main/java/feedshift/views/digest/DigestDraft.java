@@ -20,24 +20,24 @@ public final class DigestDraft implements AutoCloseable {
   private final SharedReferences shared = new SharedReferences();
 
   public DigestDraft(List<Table> tables, Workspace space, ScanMeter meter) {
-    this.tables = Digest.digested(tables).toList();
+    this.tables = tables;
     this.space = space;
     this.meter = meter;
     hasSharedRows = tables.contains(FeedTables.SHARED_POSTS);
-    sums = new Sums<>(Digest::new, space);
-    sums.reserve(Digest.bucketsOf(tables));
+    sums = Digest.emptySums(tables, space);
   }
 
   /** Reads the earlier version. */
   public void begin(Snapshot before) {
     TableScan scan = new TableScan(before, sums, space.pacer(), meter, shared);
-    tables.forEach(table -> scan.add(table, Digest.bucketsFor(table)));
+    Digest.digested(tables).forEach(table -> scan.add(table, Digest.sumsFor(table, tables)));
   }
 
   /** Returns what {@link Digest#of} would for the later version. The caller closes the sums. */
   public Sums<Digest> complete(Changes changes) {
     TableScan scan = new TableScan(changes.after(), sums, space.pacer(), meter, shared);
-    tables.forEach(table -> scan.addChanges(changes, table, Digest.bucketsFor(table)));
+    Digest.digested(tables)
+        .forEach(table -> scan.addChanges(changes, table, Digest.sumsFor(table, tables)));
     if (hasSharedRows) {
       scan.readSharedRows();
     }

@@ -26,4 +26,14 @@ Damage can stop a write halfway through the allocator's lists. So the store take
 
 ## What it costs
 
-COSTS
+One thread changed and read 500,000 counters at random, in a store that lay wholly in memory or wholly in a cached overflow. These are processor times, from two alternating runs on a very busy host.
+
+| ns for one counter | 0.12.0 | checked |
+| --- | --- | --- |
+| a change, in memory | 447, 523 | 528, 342 |
+| a read, in memory | 651, 707 | 721, 483 |
+| a change, in the overflow | 472, 483 | 4,001, 2,661 |
+| a read, in the overflow | 523, 543 | 1,974, 993 |
+
+So the host's noise hides any cost in memory. A change in the overflow takes five to eight times as long, since each of its small writes computes a checksum anew. A cold page takes 130,000 ns, so this was left as it is.
+Shorter sectors should be quicker, and would take more than today's 1/128 of the overflow in memory. They were not tried.

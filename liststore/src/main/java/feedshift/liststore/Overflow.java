@@ -79,18 +79,18 @@ final class Overflow {
    * Returns one more extent, or null if there is none. It may pass its offer, since a replay must
    * hold again what was accepted while the disk had more room.
    */
-  synchronized @Nullable MemorySegment grow() {
+  @Nullable MemorySegment grow() {
     return isRefused ? null : askDisk();
   }
 
   /** The same after a refusal. */
-  synchronized @Nullable MemorySegment growAgain() {
+  @Nullable MemorySegment growAgain() {
     MemorySegment extent = askDisk();
     isRetrying = false;
     return extent;
   }
 
-  private @Nullable MemorySegment askDisk() {
+  private synchronized @Nullable MemorySegment askDisk() {
     retryAt = host.nanoTime() + RETRY_NANOS;
     if (extents > mostExtents || !hasRoom()) {
       return null;

@@ -182,7 +182,7 @@ class WrongTablesTest {
   }
 
   private long add(long actor, EventType type, long subject, long post) {
-    long id = log.size() + 1;
+    long id = log.size() + 1L;
     byte[] text = type.isPostOrComment() ? "a text".getBytes(UTF_8) : null;
     int rating = type == EventType.REVIEW ? 4 : 0;
     log.add(

@@ -1,4 +1,4 @@
-package feedshift.views.digest;
+package feedshift.views;
 
 import feedshift.engine.Table;
 
@@ -8,7 +8,7 @@ import feedshift.engine.Table;
  * @param buckets the table whose buckets take its sums, if it is in any
  */
 public record Compared(Table table, Way way, Table buckets) {
-  /** Where a table's content goes in a {@link Digest}. */
+  /** Where a table's content goes in a digest. */
   public enum Way {
     /** Its rows are the same however they are divided into shards. */
     IN_BUCKETS,

@@ -37,7 +37,7 @@ class ShadowReadsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aGatewayThatReachesNoRowNodeNeitherHoldsNorUndoesTheCutover(boolean isBeforeIt) {
+  void aGatewayThatReachesNoStoreNeitherHoldsNorUndoesTheCutover(boolean isBeforeIt) {
     Scenario.play(
         1,
         256 << 10,
@@ -49,6 +49,7 @@ class ShadowReadsTest {
             s.operator.reach("start", "moved");
           }
           s.clients.excusing(() -> {
+            s.world.partition(new int[] {cutOff}, s.east(Role.LIST));
             s.world.partition(new int[] {cutOff}, s.east(Role.ROW));
             s.operator.reach("start", "moved");
             s.runMillis(8000);
@@ -56,6 +57,24 @@ class ShadowReadsTest {
             stop.run();
             s.world.heal();
           });
+        });
+  }
+
+  @Test
+  void oneThatReachesOnlyTheListStoreHoldsItAndIsNamed() {
+    play(
+        Duration.ofMillis(30),
+        s -> {
+          int cutOff = s.east(Role.GATEWAY)[1];
+          Runnable stop = keepReading(s);
+          s.world.partition(new int[] {cutOff}, s.east(Role.ROW));
+          s.operator.command(EAST, "start");
+          String blame = "only the shadow reads of " + s.cluster.name(cutOff);
+          awaitShard(s, shard -> shard.get("detail").asString().contains(blame));
+          assertThat(s.operator.shard(EAST, 0).get("epoch").asInt()).isEqualTo(1);
+          s.world.heal();
+          s.operator.awaitAll(EAST, "moved");
+          stop.run();
         });
   }
 

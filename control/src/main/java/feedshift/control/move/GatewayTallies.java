@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Adds up the gateways' histograms of one kind of call, but for those of a minority whose calls go
@@ -40,7 +41,7 @@ final class GatewayTallies {
 
   private final int buckets;
   private final Map<String, Tally> byGateway = new TreeMap<>();
-  private final Set<String> leftOut = new TreeSet<>();
+  private final Set<String> worst = new TreeSet<>();
 
   GatewayTallies(int buckets) {
     this.buckets = buckets;
@@ -57,18 +58,19 @@ final class GatewayTallies {
   /**
    * The period's histogram.
    *
+   * @param mayLeaveOut says so of a gateway that stands out
    * @param badBuckets for each way to judge a call, the first bucket of the bad ones
    */
-  int[] endPeriod(int... badBuckets) {
+  int[] endPeriod(Predicate<String> mayLeaveOut, int... badBuckets) {
     for (Tally tally : byGateway.values()) {
       Arrays.setAll(tally.recent, bucket -> tally.recent[bucket] * DECAY + tally.period[bucket]);
     }
     byGateway.values().removeIf(tally -> tally.from(0) < 1);
-    leftOut.clear();
-    Arrays.stream(badBuckets).forEach(this::leaveOutTheWorst);
+    worst.clear();
+    Arrays.stream(badBuckets).forEach(this::findTheWorst);
     int[] sum = new int[buckets];
     byGateway.forEach((gateway, tally) -> {
-      if (!leftOut.contains(gateway)) {
+      if (!worst.contains(gateway) || !mayLeaveOut.test(gateway)) {
         Arrays.setAll(sum, bucket -> sum[bucket] + tally.period[bucket]);
       }
       Arrays.fill(tally.period, 0);
@@ -76,31 +78,31 @@ final class GatewayTallies {
     return sum;
   }
 
-  /** The gateways that the last period went without. */
-  Set<String> leftOut() {
-    return leftOut;
+  /** The gateways that stood out in the last period. */
+  Set<String> worst() {
+    return worst;
   }
 
-  private void leaveOutTheWorst(int badBucket) {
+  private void findTheWorst(int badBucket) {
     List<Calls> gateways =
         byGateway.entrySet().stream()
             .map(it -> new Calls(it.getKey(), it.getValue().from(0), it.getValue().from(badBucket)))
             .toList();
     double all = gateways.stream().mapToDouble(Calls::all).sum();
     double bad = gateways.stream().mapToDouble(Calls::bad).sum();
-    List<Calls> worst =
+    List<Calls> worse =
         gateways.stream()
             .filter(it -> it.bad >= LEAST_BAD_CALLS && it.bad / it.all > bad / all)
             .toList();
-    if (2 * worst.size() > gateways.size()) {
+    if (2 * worse.size() > gateways.size()) {
       return;
     }
     // The others' next call may be a bad one, so a few good ones prove little.
     double ofOthers =
-        (bad - worst.stream().mapToDouble(Calls::bad).sum() + 1)
-            / (all - worst.stream().mapToDouble(Calls::all).sum());
-    worst.stream()
+        (bad - worse.stream().mapToDouble(Calls::bad).sum() + 1)
+            / (all - worse.stream().mapToDouble(Calls::all).sum());
+    worse.stream()
         .filter(it -> it.bad / it.all > FAR_WORSE * ofOthers)
-        .forEach(it -> leftOut.add(it.gateway));
+        .forEach(it -> worst.add(it.gateway));
   }
 }

@@ -61,9 +61,9 @@ public final class RowStoreWatch {
   }
 
   public Verdict endPeriod() {
-    int[] rowCounts = rowTallies.endPeriod(SLOW_BUCKET, STALLED_BUCKET);
-    int[] reads = readTallies.endPeriod(1);
-    list.add(listTallies.endPeriod(SLOW_BUCKET, STALLED_BUCKET));
+    int[] rowCounts = rowTallies.endPeriod(_ -> true, SLOW_BUCKET, STALLED_BUCKET);
+    int[] reads = readTallies.endPeriod(_ -> true, 1);
+    list.add(listTallies.endPeriod(_ -> true, SLOW_BUCKET, STALLED_BUCKET));
     row.add(rowCounts);
     list.endPeriod();
     row.endPeriod();
@@ -83,7 +83,12 @@ public final class RowStoreWatch {
 
   /** The gateways whose calls to the row store did not count in the last period. */
   public Set<String> leftOut() {
-    return rowTallies.leftOut();
+    return rowTallies.worst();
+  }
+
+  /** The gateways that the list store serves far worse than the others. */
+  public Set<String> withoutListStore() {
+    return listTallies.worst();
   }
 
   private Verdict judge(int[] rowCounts, int goodReads, int failedReads) {

@@ -14,9 +14,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,7 @@ public final class ShadowTrafficCheck {
   /** The same in all, since it became ready. */
   private final int[] triedPeriods;
 
+  private Set<String> excused = Set.of();
   private boolean isIdle;
   private int stepsPerPeriod = 1;
   private boolean areOthersComing;
@@ -192,10 +194,10 @@ public final class ShadowTrafficCheck {
     return rows & (~done | (shard.late() & fleet.digesting(number, shard.check().cut())));
   }
 
-  private static void weigh(Node node, boolean isBusy, long slowMicros) {
+  private void weigh(Node node, boolean isBusy, long slowMicros) {
     int slowBucket = bucketAbove(slowMicros);
     int stalledBucket = bucketAbove(Math.max(slowMicros, STALLED_MICROS));
-    int[] counts = node.tallies.endPeriod(slowBucket, stalledBucket);
+    int[] counts = node.tallies.endPeriod(excused::contains, slowBucket, stalledBucket);
     node.window.add(
         new Period(
             Arrays.stream(counts).sum(),
@@ -249,12 +251,32 @@ public final class ShadowTrafficCheck {
         ? ""
         : "cutover is held, because shadow reads are much slower than the %s store on "
                 .formatted(fleet.sourceName())
-            + fleet.names(number, unfit);
+            + fleet.names(number, unfit)
+            + blame();
   }
 
-  /** The gateways whose shadow reads on some node did not count in the last period. */
-  public Stream<String> leftOut() {
-    return nodes.values().stream().flatMap(node -> node.tallies.leftOut().stream());
+  /**
+   * Names the gateways that have nothing to lose by a cutover. Any other's shadow reads count, even
+   * if it alone fails, since its pages would fail too.
+   */
+  public void excuse(Set<String> gateways) {
+    excused = Set.copyOf(gateways);
+  }
+
+  /** The end of a sentence that names the gateways which make row copies look slow, or empty. */
+  String blame() {
+    String names =
+        nodes.values().stream()
+            .filter(node -> !node.isFit)
+            .flatMap(node -> node.tallies.worst().stream())
+            .filter(gateway -> !excused.contains(gateway))
+            .distinct()
+            .sorted()
+            .collect(Collectors.joining(", "));
+    return names.isEmpty()
+        ? ""
+        : "; only the shadow reads of %s are slow, so mend its links to the row nodes, or stop it"
+            .formatted(names);
   }
 
   /** Whether some shard has failed its trial for so long that the operator must decide. */

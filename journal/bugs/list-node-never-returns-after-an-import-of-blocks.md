@@ -14,13 +14,14 @@ A block's two marks go to every shard with feeds. A chunk was 4 MiB of events, s
 
 ## Fix
 
-A chunk ends once its marks for all shards are as large as a chunk. That holds for live cuts, replays, hot sets and the events that relays derive, and for callers of any release.
+The marks travel once, among the headers, and a store node sorts them once for all its shards. That holds for live cuts, replays, hot sets and the events that relays derive.
+Until the cluster has version 0.13.0, a chunk ends instead once its marks for all shards are as large as a chunk. Callers of any release take that.
 A store node logs a call that fails, and asks for a shorter range, so it also gets past such blocks while the log still runs 0.12.0.
 
 ## Cost
 
-A run of blocks takes more calls, one after another: one for each 8,192 blocks with 64 shards, and for each 128 with 4,096.
+There is a new kind of header. During an upgrade, a run of blocks takes more calls, one after another: one for each 8,192 blocks with 64 shards, and for each 128 with 4,096. Every feed shard still stores the whole filter.
 
 ## Test
 
-`LopsidedHistoriesTest`, `LogClientTest.aRangeWhoseAnswerIsTooLargeIsAskedForInPart`, and the script `list_node_never_returns_after_an_import_of_blocks`.
+`LopsidedHistoriesTest.aBlocksMarksAreSentOnceOrElseEndTheirChunk`, `LogClientTest.aRangeWhoseAnswerIsTooLargeIsAskedForInPart`, and the script `list_node_never_returns_after_an_import_of_blocks`.

@@ -18,6 +18,7 @@ import feedshift.core.api.LogApi.ChangesQuery;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.api.StreamApi;
 import feedshift.core.api.ViewApi;
+import feedshift.core.config.ClusterVersion;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
@@ -116,6 +117,20 @@ class LopsidedHistoriesTest {
 
     takedowns.forEach((call, cost) ->
         assertThat(cost.reads).as(call).isLessThan(2 * deletes.get(call).reads + 50));
+  }
+
+  @Test
+  void aBlocksMarksAreSentOnceOrElseEndTheirChunk() {
+    History history = new History(new Shape(List.of(EventType.BLOCK), false), SHORT);
+    int[] all = IntStream.range(0, WIDEST.count()).toArray();
+    var query = new ChangesQuery(0, new Place(SHORT, 0), history.end, all, false).in(WIDEST);
+    assertThat(history.ask("a live cut", LogApi.CHANGES, query).reached().east())
+        .isGreaterThan(SHORT + 1000);
+
+    history.cluster.layout.startAt(ClusterVersion.V0_12_0);
+    history.askForChanges();
+    history.costs.forEach(
+        (call, cost) -> assertThat(cost.answer).as(call).isLessThan(8 * CHUNK_BYTES));
   }
 
   /** One partition's log. Half of its events are one user's. */

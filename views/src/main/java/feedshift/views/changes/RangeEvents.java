@@ -40,8 +40,13 @@ public final class RangeEvents {
   /** The code of an event that needs no jump. */
   private long expected = -1;
 
-  /** Takes a directory that covers the range's end. It is not used afterwards. */
-  public RangeEvents(PostDirectory directory, Place from, Place to) {
+  /**
+   * Takes a directory that covers the range's end. It is not used afterwards.
+   *
+   * @param sendsMarksOnce see {@link ChangeWriter#sendingMarksOnce}. The log decides that, since it
+   *     chooses the range's length
+   */
+  public RangeEvents(PostDirectory directory, Place from, Place to, boolean sendsMarksOnce) {
     for (Dc stream : STREAMS) {
       Long2ObjectMap<List<PostRecord>> siblings = directory.siblings(stream, from, to);
       piece.putVarLong(siblings.size());
@@ -51,6 +56,7 @@ public final class RangeEvents {
             .putSized(PostRecord.write(entry.getValue(), new ByteWriter()).toArray());
       }
     }
+    piece.putByte(sendsMarksOnce ? 1 : 0);
     endPiece();
   }
 
@@ -91,7 +97,9 @@ public final class RangeEvents {
 
   /** Gives a writer that has had all of the range's events. */
   public static ChangeWriter unpack(List<byte[]> pieces, Sharding sharding, Place from, Place to) {
-    ChangeWriter writer = new ChangeWriter(sharding, siblingsIn(pieces.getFirst()), from, to);
+    ByteReader first = new ByteReader(pieces.getFirst());
+    ChangeWriter writer = new ChangeWriter(sharding, siblingsIn(first), from, to);
+    writer.sendingMarksOnce(first.hasRemaining() && first.getByte() != 0);
     EventView event = new EventView();
     ByteWriter like = new ByteWriter();
     long code = 0;
@@ -121,8 +129,7 @@ public final class RangeEvents {
     new Event(actor, 0, 0, type, author, in.getLong(), 0, null, null).write(out);
   }
 
-  private static List<Long2ObjectMap<List<PostRecord>>> siblingsIn(byte[] piece) {
-    ByteReader in = new ByteReader(piece);
+  private static List<Long2ObjectMap<List<PostRecord>>> siblingsIn(ByteReader in) {
     List<Long2ObjectMap<List<PostRecord>>> byStream = new ArrayList<>();
     while (byStream.size() < STREAMS.length) {
       Long2ObjectMap<List<PostRecord>> siblings = new Long2ObjectOpenHashMap<>();

@@ -39,6 +39,12 @@ final class RestrictionWriter {
         reader, other, Restrictions.stamp(kind, event), event.id(), counts, out);
   }
 
+  /** Has the marks travel once with the headers, and not in each slice. */
+  void moveMarksTo(ByteWriter headers, Header last) {
+    marks.forEach(mark -> last.write(Header.Kind.MARK, 0, last.time, mark, 0, headers));
+    marks.clear();
+  }
+
   /** Lengthens each shard's slice that these events concern. */
   void appendTo(byte[][] slices) {
     if (byShard.isEmpty()) {

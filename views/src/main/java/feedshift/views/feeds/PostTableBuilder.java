@@ -37,6 +37,9 @@ public final class PostTableBuilder implements AutoCloseable {
   private long hiddenHeaders;
   private @Nullable ScratchFile file;
 
+  /** It has each mark as a post of one author, so that they are sorted once for all shards too. */
+  private @Nullable PostTableBuilder marks;
+
   public PostTableBuilder(Workspace space) {
     this.space = space;
     sorter = new RecordSorter(4, 3, space);
@@ -44,13 +47,23 @@ public final class PostTableBuilder implements AutoCloseable {
 
   public synchronized void add(byte[] list) {
     Header header = new Header();
-    for (ByteReader in = new ByteReader(list); header.next(in); headers++) {
-      hiddenHeaders += header.kind == Header.Kind.HIDDEN ? 1 : 0;
-      sorter
-          .add(header.author, FeedKey.END_OF_TIME - header.time)
-          .set(HIGHEST_ID_FIRST, Long.MAX_VALUE - header.id)
-          .set(KIND_AND_TAG, header.kind.ordinal() << RestaurantTag.BITS | header.tag);
+    for (ByteReader in = new ByteReader(list); header.next(in); ) {
+      if (header.kind == Header.Kind.MARK) {
+        marks = marks == null ? new PostTableBuilder(space.part(4)) : marks;
+        marks.add(Header.Kind.SHOWN, 0, 1, Long.MAX_VALUE - header.id, 0);
+      } else {
+        add(header.kind, header.author, header.time, header.id, header.tag);
+      }
     }
+  }
+
+  private void add(Header.Kind kind, long author, long time, long id, int tag) {
+    headers++;
+    hiddenHeaders += kind == Header.Kind.HIDDEN ? 1 : 0;
+    sorter
+        .add(author, FeedKey.END_OF_TIME - time)
+        .set(HIGHEST_ID_FIRST, Long.MAX_VALUE - id)
+        .set(KIND_AND_TAG, kind.ordinal() << RestaurantTag.BITS | tag);
   }
 
   /** How many headers have been added. */
@@ -60,6 +73,17 @@ public final class PostTableBuilder implements AutoCloseable {
 
   /** The table, which the caller closes. A post that came and went within it is left out. */
   public synchronized PostTable finish(Pacer pacer) {
+    PostTable posts = finishPosts(pacer);
+    try {
+      posts.marks = marks == null ? null : marks.finish(pacer);
+    } catch (RuntimeException e) {
+      posts.close();
+      throw e;
+    }
+    return posts;
+  }
+
+  private PostTable finishPosts(Pacer pacer) {
     if (space.part(4).isExceededBy(headers * PostTable.SLOT_BYTES)) {
       file = Objects.requireNonNull(space.scratch()).newMappedFile();
     }
@@ -160,6 +184,9 @@ public final class PostTableBuilder implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    if (marks != null) {
+      marks.close();
+    }
     sorter.close();
     if (file != null) {
       file.close();

@@ -6,6 +6,7 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.changes.BlockMarks;
 import feedshift.views.sort.RecordCursor;
+import java.util.PrimitiveIterator;
 import java.util.function.IntConsumer;
 
 /**
@@ -30,21 +31,29 @@ final class BlockFilter {
     return low == (mark & LOW_MASK);
   }
 
-  /** Takes sorted marks, and passes each on once. */
-  static void write(RecordCursor marks, CellSink out, IntConsumer onMark) {
+  /** Takes sorted marks from a shard's slices and from the headers, and passes each on once. */
+  static void write(
+      RecordCursor own, PrimitiveIterator.OfInt shared, CellSink out, IntConsumer onMark) {
     ByteWriter cell = new ByteWriter();
-    while (marks.hasRecord()) {
-      long row = marks.get(0) >>> LOW_BITS;
-      for (cell.clear(); marks.hasRecord() && marks.get(0) >>> LOW_BITS == row; ) {
-        int mark = (int) marks.get(0);
+    int nextShared = shared.hasNext() ? shared.nextInt() : END;
+    for (int mark = lowest(own, nextShared); mark != END; ) {
+      int row = mark >>> LOW_BITS;
+      for (cell.clear(); mark >>> LOW_BITS == row; mark = lowest(own, nextShared)) {
         put(mark & LOW_MASK, cell);
         onMark.accept(mark);
-        while (marks.isAt(mark)) {
-          marks.advance();
+        while (own.isAt(mark)) {
+          own.advance();
+        }
+        if (nextShared == mark) {
+          nextShared = shared.hasNext() ? shared.nextInt() : END;
         }
       }
       out.add(row, 0, cell.array(), 0, cell.size());
     }
+  }
+
+  private static int lowest(RecordCursor marks, int other) {
+    return marks.hasRecord() ? Math.min((int) marks.get(0), other) : other;
   }
 
   static void merge(ByteReader older, ByteReader newer, ByteWriter out) {

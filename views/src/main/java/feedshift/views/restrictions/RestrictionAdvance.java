@@ -13,6 +13,7 @@ import feedshift.views.changes.RestrictionChange;
 import feedshift.views.changes.Slice;
 import feedshift.views.feeds.ChangedFeeds;
 import feedshift.views.feeds.Markers;
+import feedshift.views.feeds.PostTable;
 import feedshift.views.feeds.RowWriter;
 import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
@@ -64,7 +65,7 @@ public final class RestrictionAdvance implements AutoCloseable {
   }
 
   /** Writes the tables to the run, for a store that stands at the range's start. */
-  public void write(Store store, RunBuilder run, ChangedFeeds changed) {
+  public void write(Store store, RunBuilder run, PostTable headers, ChangedFeeds changed) {
     RecordCursor sorted = changes.sorted();
     if (sorted.hasRecord()) {
       try (Snapshot before = store.pin(store.version())) {
@@ -81,8 +82,9 @@ public final class RestrictionAdvance implements AutoCloseable {
       writeCounts(run.table(RestrictionTables.COUNTS), changed);
     }
     RecordCursor sortedMarks = marks.sorted();
-    if (sortedMarks.hasRecord()) {
-      BlockFilter.write(sortedMarks, run.table(RestrictionTables.FILTER), changed::addBlockMark);
+    if (sortedMarks.hasRecord() || headers.markCount() > 0) {
+      BlockFilter.write(
+          sortedMarks, headers.marks(), run.table(RestrictionTables.FILTER), changed::addBlockMark);
     }
   }
 

@@ -41,9 +41,11 @@ class BlockFilterTest {
   private static byte[] cellOf(int[] marks) {
     ByteWriter cell = new ByteWriter();
     try (RecordSorter sorter = new RecordSorter(2, 1, Workspace.IN_MEMORY)) {
-      Arrays.stream(marks).forEach(mark -> sorter.add(mark, 0));
+      int half = marks.length / 2;
+      Arrays.stream(marks, half, marks.length).forEach(mark -> sorter.add(mark, 0));
       BlockFilter.write(
           sorter.sorted(),
+          Arrays.stream(marks, 0, half).sorted().distinct().iterator(),
           (_, _, value, offset, length) -> cell.put(value, offset, length),
           _ -> {});
     }

@@ -33,5 +33,27 @@ The alert could have used the gateways' doubt. It compares each node's clock wit
 The app's clock is the one that stamps the posts, so it is the very clock by which a post is two minutes late. It goes in the header `Feedshift-Time`, which both clients send with every read, and joins the others as one more clock. A wrong value harms only that app's own chain.
 A query parameter would have been refused by gateways of 0.9.3 during an upgrade.
 
-**This does not close the bug for everyone.** A program that speaks plain HTTP and sends no such header can still miss posts while all clocks are over 25 s fast, and so can an app whose own clock is as fast while others stamp its posts. I have no proof that no system can do better, since the first option would.
-It stays a known issue, and `RefreshTest.soMayEveryClockIfTheAppTellsNone` is expected to fail.
+## When the app tells no time
+
+Release 0.12.0 left that open. Since 0.13.0, two of the options that were rejected above stand in for the header, and each covers the other's weakness.
+
+**The writers' clock.** Each gateway keeps the time of the last live event of up to 64 actors, for a minute. The latest time on which eight agree within 10 s counts as the app's clock.
+One post that is dated ahead cannot raise it, and an import beside live traffic cannot lower it. Bulk writes are left out, so an ordinary import does not look like a slow clock.
+An import in small requests with nearly equal times does. A feed with 1,000 later posts then gets a 410 every 150 s, which costs time and no post.
+
+**The feed's newest post.** With fewer writers, the 150 s also reach back from the newest post that is not ahead of the cluster's clock. If a `top` cannot mark all of those, it goes by the clock, with no 410, since nothing says that the clock is wrong.
+So only gateways with few writers pay for this, and only for apps without the header. Their tops have marks for the 150 s before the newest post. A page reads its row a second time if those posts go on below it.
+
+Neither counts if it is over a week behind the cluster. My first version had no such bound, and so gave marks to the top of every feed of imported history. A test that compares a whole page saw that.
+
+| all clocks are 10 minutes fast, and there is no header | 0.12.0 | 0.13.0 |
+| --- | --- | --- |
+| live traffic | skips | right |
+| no other writer | skips | right |
+| 40 writers, and the feed's newest post is dated 5 minutes ahead | skips | right |
+| no other writer, and such a post | skips | **skips** |
+
+The first column comes from the test of that release for the first row, and from reading for the others.
+
+**The last row stays open,** and so do clocks that are all over a week fast. To the gateway that row looks like right clocks and a feed whose newest post is five minutes old. So does a feed with over 1,000 posts in the 150 s before its newest, at a gateway with few writers.
+Marking each feed's newest 1,000 posts would end both, at 8 KB and a long read for every page. Storing the order of arrival would too. `RefreshTest.belowSuchAPostARefreshSkipsNothingWithoutOtherWriters` is expected to fail.

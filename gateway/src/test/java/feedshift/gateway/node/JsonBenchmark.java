@@ -81,7 +81,11 @@ final class JsonBenchmark {
                       1,
                       1,
                       new Paging(
-                          50, null, null, new RefreshClock.Reading(TIME, 0, false, false, 0), 0),
+                          50,
+                          null,
+                          null,
+                          new RefreshClock.Reading(TIME, 0, false, false, 0, true),
+                          0),
                       false),
                   row,
                   0,

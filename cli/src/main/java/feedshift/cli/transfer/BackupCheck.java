@@ -72,6 +72,11 @@ final class BackupCheck {
     return events;
   }
 
+  /** Whether an export's checksum covers every event. */
+  boolean coversAll() {
+    return coveredEvents == events;
+  }
+
   boolean hasStamps() {
     return !starts.isEmpty();
   }
@@ -100,7 +105,7 @@ final class BackupCheck {
     }
     long latest = starts.stream().mapToLong(start -> start.stamp.millis()).max().orElseThrow();
     String doubt =
-        coveredEvents == events
+        coversAll()
             ? ""
             : String.format(
                 Locale.ROOT, "; no checksum covers %,d of them", events - coveredEvents);

@@ -22,4 +22,6 @@ Past four parts, a plain read merges them. Without that limit, a session with 16
 
 The first plan opened a watch within the session's turn, as a read is. But a watch opens again by itself, and would then have held up the session's writes for a minute in an outage of reads. So it only takes its token in turn.
 
-An event that waits for a slow app may be older than a call that the session has made since. Dropping it could lose the last change, so the client opens the answer again, which is a fresh read.
+A gateway checks a watcher's events only against the token with which its answer was opened. Dropping an event after a later call of the session could lose the last change, so the client opens the answer again, which is a fresh read.
+The first rule did that only for an event that had arrived before the call ended, and [was broken](bugs/watcher-gives-less-than-its-session-has-read.md) within the hour.
+The client waits for an event before it opens again. Otherwise an app that makes a call for each event would get the same counters for ever.

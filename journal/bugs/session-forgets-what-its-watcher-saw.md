@@ -23,4 +23,4 @@ A session's token has up to four parts while it has watchers. A session with mor
 
 ## Test
 
-`WatchTest.theSessionHoldsWhatItsWatchGaveBesideWhatItWrote`, `manyWatchesKeepTheTokenShortAndDropNoId` and `aLostSessionIsReportedOnce`, and their twins in `watch.test.js`. The scripts are `session_forgets_what_its_watcher_saw` and `watcher_never_gets_past_a_lost_session`.
+`WatchTest.theSessionHoldsWhatItsWatchGave`, `manyWatchesKeepTheTokenShortAndDropNoId` and `aLostSessionIsReportedOnce`, and their twins in `watch.test.js`. The scripts are `session_forgets_what_its_watcher_saw` and `watcher_never_gets_past_a_lost_session`.

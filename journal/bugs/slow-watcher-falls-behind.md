@@ -14,11 +14,7 @@ The gateway takes a client for ready once the socket has accepted an event, and 
 
 ## Fix
 
-The clients read events as they come, and keep only the newest. They open the answer again in place of an event that arrived before the session's last call, or whose answer has been over for a second.
-
-## Cost
-
-An app that is slow, and makes other calls of the session between two events, opens a connection for each event.
+The clients read events as they come, and keep only the newest. They open the answer again in place of an event whose answer has been over for a second.
 
 ## Test
 

@@ -7,7 +7,6 @@ const AFTERLIFE_MS = 1000;
 interface Sent {
   id: string;
   data: string;
-  arrivedAt: number;
 }
 
 /**
@@ -33,10 +32,9 @@ export class OpenEvents {
     return !this.newest && this.endedAt < Infinity;
   }
 
-  /** Whether the event that waits arrived before a time, or its answer has been over for long. */
-  holdsStaleEvent(time: number): boolean {
-    const isLongOver = performance.now() - this.endedAt > AFTERLIFE_MS;
-    return this.newest !== undefined && (this.newest.arrivedAt < time || isLongOver);
+  /** Whether the answer has been over for so long that its last event is no longer recent. */
+  get isLongOver(): boolean {
+    return performance.now() - this.endedAt > AFTERLIFE_MS;
   }
 
   /** The newest event that has not been taken, if one comes in time and before the end. */
@@ -74,7 +72,7 @@ export class OpenEvents {
         const data = /^data: (.*)$/m.exec(event)?.[1];
         if (data !== undefined) {
           const id = /^id: (.*)$/m.exec(event)?.[1] ?? "";
-          this.newest = { id, data, arrivedAt: performance.now() };
+          this.newest = { id, data };
           this.wake();
         }
       }

@@ -56,7 +56,7 @@ export class Session {
   private state: HeldToken;
   private behind = 0;
   private lastCall: Promise<unknown> = Promise.resolve();
-  private lastCallAt = 0;
+  private endedCalls = 0;
 
   constructor(
     private readonly transport: Transport,
@@ -179,7 +179,7 @@ export class Session {
   watchCounters(subjects: Subjects, signal?: AbortSignal): AsyncGenerator<WatchedCounters, void> {
     const url = withQuery("/v1/counters", { ...this.queryOf(subjects), viewer: this.viewer });
     const session: WatchedSession = {
-      lastCallAt: () => this.lastCallAt,
+      endedCalls: () => this.endedCalls,
       tokenAfterEarlierCalls: () => this.lastCall.then(() => this.state),
       throwUnlessOutdated: (sent, answer) => this.throwUnlessOutdated(sent, answer),
       saw: (included, id) => this.saw(included, id, url),
@@ -306,7 +306,7 @@ export class Session {
   private inTurn<T>(call: () => Promise<T>): Promise<T> {
     return this.afterEarlierCalls(() =>
       call().finally(() => {
-        this.lastCallAt = performance.now();
+        this.endedCalls++;
       }),
     );
   }

@@ -13,8 +13,8 @@ const LONGEST_STAY_MS = 16_000;
 
 /** What a watch needs of its session, so that each event counts as one of that session's reads. */
 export interface WatchedSession {
-  /** When its last read or write ended. */
-  lastCallAt(): number;
+  /** How many of the app's reads and writes have ended. */
+  endedCalls(): number;
   tokenAfterEarlierCalls(): Promise<HeldToken>;
   /** Throws the refusal as a read's, unless it is of a token that has been replaced since. */
   throwUnlessOutdated(sent: HeldToken, answer: Answer): void;
@@ -34,6 +34,7 @@ export async function* watch(
   signal?.addEventListener("abort", close);
   try {
     for (let stayMs = 0; !signal?.aborted; close()) {
+      const calls = session.endedCalls();
       // It keeps no turn while it tries the gateways, so the session can write while reads are down.
       const sent = await unlessAborted(session.tokenAfterEarlierCalls(), signal);
       const opened = await transport.open(path, sent.text, signal);
@@ -45,7 +46,7 @@ export async function* watch(
       stayMs = events.isAbroad ? Math.min(2 * stayMs + CHECK_EVERY_MS, LONGEST_STAY_MS) : 0;
       const staysUntil = events.isAbroad ? performance.now() + stayMs : Infinity;
       const mayGoHome = () => performance.now() > staysUntil && transport.hasReadyGatewayNear();
-      yield* countersOf(events, sent.text, session, mayGoHome, signal);
+      yield* countersOf(events, sent.text, calls, session, mayGoHome, signal);
     }
   } catch (error) {
     if (!signal?.aborted) {
@@ -61,23 +62,24 @@ export async function* watch(
 async function* countersOf(
   events: OpenEvents,
   included: string,
+  callsBeforeOpen: number,
   session: WatchedSession,
   mayGoHome: () => boolean,
   signal?: AbortSignal,
 ): AsyncGenerator<WatchedCounters, void> {
-  while (!events.isOver) {
-    if (signal?.aborted || mayGoHome()) {
+  for (let isFirst = true; !events.isOver;) {
+    if (signal?.aborted || events.isLongOver || mayGoHome()) {
       return;
     }
     const event = await events.take(CHECK_EVERY_MS);
     if (event) {
+      if (!isFirst && session.endedCalls() !== callsBeforeOpen) {
+        return; // Its gateway does not know what the session's later calls wrote or saw.
+      }
+      isFirst = false;
       await unlessAborted(session.saw(included, event.id), signal);
       included = event.id;
       yield JSON.parse(event.data);
-      // An event from before the session's last call may lack what that call wrote or saw.
-      if (events.holdsStaleEvent(session.lastCallAt())) {
-        return;
-      }
     }
   }
   // All of a failed gateway's watchers would otherwise return at the same moment.

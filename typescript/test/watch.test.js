@@ -39,21 +39,18 @@ test("a slow app gets the newest event", limited, async (context) => {
   assert.equal(await next(), 4);
 });
 
-test("the session holds what its watch gave beside what it wrote", limited, async (context) => {
+test("the session holds what its watch gave", limited, async (context) => {
   const { client, senders, sessions } = watching();
   const session = client.session({ token: "kept" });
   const next = watch(context, session);
   await next();
   assert.equal(session.token, "saw-1");
 
+  senders[0](7);
+  await next();
   await session.save(follow(1));
-  for (const n of [7, 8]) {
-    senders[0](n);
-    await next();
-  }
-  await session.save(follow(1));
-  assert.deepEqual(sessions(), ["kept", "saw-1", "after-2.saw-8"]);
-  assert.equal(session.token, "after-3");
+  assert.deepEqual(sessions(), ["kept", "saw-7"]);
+  assert.equal(session.token, "after-2");
 });
 
 test("many watches keep the token short and drop no id", limited, async (context) => {
@@ -69,16 +66,17 @@ test("many watches keep the token short and drop no id", limited, async (context
   assert.ok(numbers.every((n) => sent.flat().includes(`saw-${n}`)));
 });
 
-test("an event from before the session's write is read again", limited, async (context) => {
+test("an event of an answer from before the last call is read again", limited, async (context) => {
   const { client, senders, sessions } = watching();
   const session = client.session();
   const next = watch(context, session);
   await next();
-  senders[0](2);
-  await sleep(10);
   await session.save(follow(1));
+  senders[0](2);
   assert.equal(await next(), 3);
   assert.equal(sessions()[2], "after-2");
+  senders[1](9);
+  assert.equal(await next(), 9);
 });
 
 test("a watch reports a lost session once", limited, async (context) => {

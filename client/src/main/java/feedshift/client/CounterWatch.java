@@ -30,6 +30,7 @@ public final class CounterWatch implements AutoCloseable {
   private String included = "";
 
   private Duration behind = Duration.ZERO;
+  private long callsBeforeOpen;
   private long stayNanos;
   private long staysUntilNanos;
   private volatile @Nullable OpenEvents events;
@@ -49,14 +50,14 @@ public final class CounterWatch implements AutoCloseable {
    */
   public Optional<Counters> next() throws InterruptedException {
     OpenEvents earlier = events;
-    // An event from before the session's last call may lack what that call wrote or saw.
-    if (earlier != null && earlier.holdsStaleEvent(session.lastCallNanos())) {
+    if (earlier != null && earlier.isLongOver()) {
       drop();
     }
+    boolean hasOpened = false;
     while (!isClosed) {
       OpenEvents open = events;
       if (open == null) {
-        unlessClosed(this::open);
+        hasOpened = unlessClosed(this::open);
       } else if (open.isOver()) {
         drop();
         // All of a failed gateway's watchers would otherwise return at the same moment.
@@ -65,7 +66,10 @@ public final class CounterWatch implements AutoCloseable {
         drop();
       } else {
         OpenEvents.Sent event = open.take(CHECK_EVERY);
-        if (event != null && unlessClosed(() -> session.saw(included, event.id(), path))) {
+        if (event != null && !hasOpened && session.endedCalls() != callsBeforeOpen) {
+          // Its gateway does not know what the session's later calls wrote or saw.
+          drop();
+        } else if (event != null && unlessClosed(() -> session.saw(included, event.id(), path))) {
           included = event.id();
           JsonNode json = Answer.JSON.readTree(event.data());
           behind = Duration.ofSeconds(json.path("behind").asLong(0));
@@ -98,6 +102,7 @@ public final class CounterWatch implements AutoCloseable {
    * It keeps no turn while it tries the gateways, so the session can write while reads are down.
    */
   private void open() throws InterruptedException {
+    callsBeforeOpen = session.endedCalls();
     HeldToken sent = session.tokenAfterEarlierCalls();
     included = sent.text();
     Answer answer = transport.open(path, sent.text(), this::newEvents);

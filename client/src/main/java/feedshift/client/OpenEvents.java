@@ -21,7 +21,7 @@ final class OpenEvents implements Flow.Subscriber<String> {
   /** An answer's last event is recent enough for so long after its end. */
   private static final long AFTERLIFE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  record Sent(String id, String data, long arrivedNanos) {}
+  record Sent(String id, String data) {}
 
   final boolean isAbroad;
 
@@ -78,10 +78,9 @@ final class OpenEvents implements Flow.Subscriber<String> {
     return taken;
   }
 
-  /** Whether the event that waits arrived before a time, or its answer has been over for long. */
-  synchronized boolean holdsStaleEvent(long nanos) {
-    return newest != null
-        && (newest.arrivedNanos - nanos < 0 || System.nanoTime() - endNanos > AFTERLIFE_NANOS);
+  /** Whether the answer has been over for so long that its last event is no longer recent. */
+  synchronized boolean isLongOver() {
+    return System.nanoTime() - endNanos > AFTERLIFE_NANOS;
   }
 
   /** Whether no event waits, and the answer has ended, broken off or stayed silent for too long. */
@@ -109,7 +108,7 @@ final class OpenEvents implements Flow.Subscriber<String> {
     } else if (line.startsWith("id: ")) {
       id = line.substring("id: ".length());
     } else if (line.isEmpty() && !data.isEmpty()) {
-      newest = new Sent(id, data, System.nanoTime());
+      newest = new Sent(id, data);
       data = "";
       notifyAll();
     }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -29,8 +30,8 @@ public final class Session {
   private final Transport transport;
   private final RefusedTokens refused;
   private final Lock turn = new ReentrantLock();
+  private final AtomicLong endedCalls = new AtomicLong();
   private volatile HeldToken token;
-  private volatile long lastCallNanos = System.nanoTime();
   private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
   private volatile boolean includesLikes;
@@ -271,9 +272,9 @@ public final class Session {
     throw answer.refusal().ofLoss(sent, RefusedTokens.historyIn(answer));
   }
 
-  /** When the last read or write ended. */
-  long lastCallNanos() {
-    return lastCallNanos;
+  /** How many of the app's reads and writes have ended. */
+  long endedCalls() {
+    return endedCalls.get();
   }
 
   HeldToken tokenAfterEarlierCalls() throws InterruptedException {
@@ -356,7 +357,7 @@ public final class Session {
     try {
       return call.get();
     } finally {
-      lastCallNanos = System.nanoTime();
+      endedCalls.incrementAndGet();
       turn.unlock();
     }
   }

@@ -39,22 +39,18 @@ class WatchTest {
   }
 
   @Test
-  void theSessionHoldsWhatItsWatchGaveBesideWhatItWrote() throws Exception {
+  void theSessionHoldsWhatItsWatchGave() throws Exception {
     try (var gateway = new ScriptedGateway()) {
       Session session = client(gateway).resume("kept");
       try (CounterWatch watch = watch(session)) {
         likes(watch);
         assertThat(session.token()).isEqualTo("saw-1");
-
+        send(gateway.watchers.get(0), 7);
+        likes(watch);
         session.save(LIKE);
-        for (int likes = 7; likes <= 8; likes++) {
-          send(gateway.watchers.get(0), likes);
-          likes(watch);
-        }
-        assertThat(session.token()).isEqualTo("after-2.saw-8");
-        session.save(LIKE);
-        assertThat(gateway.seen.get(2).session()).isEqualTo("after-2.saw-8");
-        assertThat(session.token()).isEqualTo("after-3");
+        assertThat(gateway.seen.stream().map(ScriptedGateway.Seen::session))
+            .containsExactly("kept", "saw-7");
+        assertThat(session.token()).isEqualTo("after-2");
       }
     }
   }
@@ -83,17 +79,18 @@ class WatchTest {
   }
 
   @Test
-  void anEventFromBeforeTheSessionsWriteIsReadAgain() throws Exception {
+  void anEventOfAnAnswerFromBeforeTheSessionsLastCallIsReadAgain() throws Exception {
     try (var gateway = new ScriptedGateway()) {
       Session session = client(gateway).session();
       try (CounterWatch watch = watch(session)) {
         likes(watch);
-        send(gateway.watchers.get(0), 2);
-        Thread.sleep(1000);
         session.save(LIKE);
+        send(gateway.watchers.get(0), 2);
 
         assertThat(likes(watch)).isEqualTo(3);
         assertThat(gateway.seen.get(2).session()).isEqualTo("after-2");
+        send(gateway.watchers.get(1), 9);
+        assertThat(likes(watch)).isEqualTo(9);
       }
     }
   }

@@ -15,7 +15,8 @@ X and the old B see just what they would see after a crash beside a dead third m
 | Receipts lapse, and a replacement waits only beside a member without a proof | The model fails in 9 steps. A proof that an earlier start left on Y still fits the newer disk, so Y does not wait |
 | **The same, and the ballot names the start whose proof counts** | Chosen |
 
-A receipt lapses 60 s after it was last asked for. The holder judges that by its boot clock, and the giver by its own, since a hypervisor can stop either one.
+Receipts lapse once no process of the replica has run on the computer for 60 s, by its boot clock. A hypervisor can stop that clock, so the giver also compares it with its own, and allows it to lose 2 s.
+The rule fails only if both machines' clocks were stopped.
 A member without a proof may have left one elsewhere, at the latest when its process started. So a group with a new machine waits until that process has run for 63 s.
 A machine is new if its node has had another, and its disk is empty or was last in Raft elsewhere. That covers an address that was edited by hand.
 
@@ -36,7 +37,7 @@ In `RestartModel`, a receipt lapses only in the step in which the other computer
 
 ## What it costs
 
-- A process that is back only after more than a minute needs both peers. Beside a dead machine, the data center then waits for an operator, as after a reboot. Release 0.12.0 had no such limit.
+- A process that is back only after more than a minute needs both peers. So does one whose machine was frozen for over 2 s since it last reached its live peer. Beside a dead machine, the data center then waits for an operator, as after a reboot. Release 0.12.0 had no such limit.
 - A replacement that comes within 63 s of a peer's start after a reboot waits out the rest of that time. With a shorter lapse the wait would be shorter, but a slow restart would need a person, which is worse. A restart on three busy cores has taken 13 s.
 - A proof of 0.12.0 has no stamp, so each node's first start on 0.13.0 needs both peers.
 - The ballot has two more fields, which older releases skip. No write or sync was added.
@@ -58,9 +59,10 @@ Only a commit on all three members, or a counter that no snapshot puts back, wou
 What can be seen is a restored proof whose process starts anew, so that is refused:
 
 - Each request for a receipt carries a stamp that the proof holds. A peer that has heard a later stamp ends the receipt.
-- A peer that has heard nothing for a minute has let it lapse.
+- A peer that has heard nothing since then sees that the machine's clock has gone back, if it has by over 2 s.
+- If the clock has run on, the proof has lapsed after a minute.
 
-So a restored proof passes only if it is under a minute old, and the peer was cut off within a second of the copy. The script that first showed the loss does just that, and still fails, unless a request happens to fall between its copy and its cut.
+So a restored proof passes only if it is under a minute old, its machine's clock has run on, and the peer was cut off within a second of the copy. The script that first showed the loss does just that, and still fails, unless a request happens to fall between its copy and its cut.
 To the two members, that is a crash at the moment of the copy. A check of the file's inode would have passed the script, and closed nothing, since a real snapshot keeps the inode.
 `restored_restart_proof_forgets_saved_events` is the same script with four seconds between the copy and the cut.
 
@@ -69,4 +71,5 @@ I also weighed honouring a receipt only if its giver had not lost both peers at 
 ## Wrong guesses
 
 - I took the snapshot for a hole of the restart proof. The model's shortest loss has no restart in it.
-- My first lapse kept one stamp for both receipts, and renewed it with each request. That would have revived the lapsed receipt of a silent peer, so a renewal now drops those first.
+- My first lapse counted from the last request for a receipt, which only a replica in its seat makes. An independent test of the fix, by a model, restarted a node within seconds and kept its disk full for 65 s. The data center then needed an operator. Only the time without a process matters, so that is what counts now.
+- It also kept one time for both receipts. Renewing that would have revived the lapsed receipt of a silent peer, so a renewal drops those first.

@@ -14,11 +14,11 @@ An independent test of the product's surroundings, by a model.
 
 ## Fix
 
-Before each request for receipts, the replica looks whether its file is there, and makes it if not.
+Every second, the replica looks whether its file is there, and makes it if not.
 
 ## Cost
 
-Two `stat` calls a second for each replica.
+One `stat` call a second for each replica.
 
 ## Test
 

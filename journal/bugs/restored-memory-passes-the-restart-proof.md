@@ -14,13 +14,13 @@ The proof's mark went back with the disk, and the peer's receipt said nothing of
 
 ## Fix
 
-The peer remembers the stamp of the last request for its receipt. It refuses a proof with an older stamp, and any proof after a minute of silence.
+The peer remembers the stamp of the last request for its receipt. It refuses a proof with an older stamp, or from a machine whose clock has gone back. A proof that is over a minute old has lapsed.
 
 That leaves a copy that is under a minute old, if the peer was cut off at the very moment of the copy. It also leaves a process that is resumed with its memory. [Neither can be told from an ordinary fault](../lapsing-receipts.md#a-snapshot-with-memory), and the guarantees name the case.
 
 ## Cost
 
-Eight bytes in each request for a receipt.
+A time in each request for a receipt, and two in each survey.
 
 ## Test
 

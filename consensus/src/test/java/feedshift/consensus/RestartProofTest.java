@@ -272,9 +272,31 @@ class RestartProofTest {
     assertThat(rejoins(1)).isEqualTo(holds);
   }
 
-  /** Either the peer has heard a later stamp, or it has heard nothing for too long. */
   @ParameterizedTest
-  @CsvSource({"2,0", "0,61"})
+  @ValueSource(booleans = {false, true})
+  void aReceiptLastsWhileItsProcessRunsAndCannotRejoin(boolean isPeerPaused) {
+    world.kill(2);
+    group.write(10, 100);
+    world.kill(1);
+    if (isPeerPaused) {
+      world.pause(0);
+    } else {
+      world.disk(1).setCapacity(0);
+    }
+    for (int start = 0; start < 2; start++) {
+      world.kill(1);
+      assertThat(rejoins(1)).isFalse();
+      world.runFor(Duration.ofSeconds(70));
+    }
+    world.resume(0);
+    world.disk(1).setCapacity(Long.MAX_VALUE);
+
+    world.runUntil(group.members[1].log::isCurrent, Duration.ofSeconds(5));
+  }
+
+  /** Either the peer has heard a later stamp, or the machine's clock has lost time. */
+  @ParameterizedTest
+  @CsvSource({"2,0", "0,3"})
   void memoryThatIsPutBackWithItsDiskProvesNothing(int secondsInTouch, int secondsCutOff) {
     group.write(10, 100);
     world.runFor(Duration.ofSeconds(2));

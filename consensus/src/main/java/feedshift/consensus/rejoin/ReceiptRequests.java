@@ -37,8 +37,18 @@ public final class ReceiptRequests {
     this.holdsSeat = holdsSeat;
   }
 
-  public void start() {
-    group.loop().every(PERIOD, this::askBoth);
+  /** {@code hasLeft} is whether the replica is closed, so that a later one may have its proof. */
+  public void start(BooleanSupplier hasLeft) {
+    group
+        .loop()
+        .every(
+            PERIOD,
+            () -> {
+              if (!hasLeft.getAsBoolean()) {
+                proof.renew();
+                askBoth();
+              }
+            });
   }
 
   public void askBoth() {
@@ -66,7 +76,7 @@ public final class ReceiptRequests {
     if (!holdsSeat.getAsBoolean()) {
       return;
     }
-    proof.renew();
+    proof.restamp();
     long start = proof.start();
     int restartsBefore = restarts.getOrDefault(peer, 0);
     group

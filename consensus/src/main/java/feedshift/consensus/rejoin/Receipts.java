@@ -13,7 +13,8 @@ import java.util.Map;
 public final class Receipts {
   /**
    * @param start the one that it is for, or 0 until one has claimed it
-   * @param stamp that of the last request, by the peer's clock
+   * @param stamp that of the last request, by the peer's clock. It is 0 if there was none, or from
+   *     release 0.12.0
    * @param givenAt when that request came, by this machine's clock
    */
   private record Receipt(long number, long start, long stamp, long givenAt) {}
@@ -45,11 +46,19 @@ public final class Receipts {
     long start = survey.start();
     if (held == null
         || start == 0
-        || (held.start() != 0 && (held.start() != start || survey.stamp() < held.stamp()))
-        || RestartProof.hasLapsed(held.givenAt(), group)) {
+        || (held.start() != 0 && (held.start() != start || survey.stamp() < held.stamp()))) {
       return 0;
     }
     byPeer.put(peer, new Receipt(held.number(), start, held.stamp(), held.givenAt()));
-    return held.number();
+    return hasLostTime(held, survey) ? 0 : held.number();
+  }
+
+  /**
+   * Whether the peer's machine was frozen or put back since it last asked, so that its clock cannot
+   * say what has lapsed. A survey that was slow on its way looks the same, so this spends nothing.
+   */
+  private boolean hasLostTime(Receipt held, RaftApi.Survey survey) {
+    long lost = (group.millis() - held.givenAt()) - (survey.sentAt() - held.stamp());
+    return held.stamp() != 0 && lost > RestartProof.MOST_LOST_MILLIS;
   }
 }

@@ -23,11 +23,15 @@ import org.slf4j.LoggerFactory;
 public final class RestartProof {
   private static final Logger LOG = LoggerFactory.getLogger(RestartProof.class);
 
-  /** A receipt lapses this long after it was last asked for, by either machine's clock. */
+  /** Receipts lapse once no process of the replica has run on this machine for so long. */
   private static final long RECEIPT_MILLIS = 60_000;
 
-  /** The margin is for clocks that run at different rates. */
-  private static final long SURELY_LAPSED_MILLIS = RECEIPT_MILLIS + RECEIPT_MILLIS / 20;
+  /**
+   * A hypervisor can stop this machine's clock, so a receipt's giver allows it to lose only this.
+   */
+  public static final long MOST_LOST_MILLIS = 2000;
+
+  private static final long SURELY_LAPSED_MILLIS = RECEIPT_MILLIS + MOST_LOST_MILLIS + 1000;
 
   private static final int START = 0;
   private static final int FIRST_RECEIPT = 1;
@@ -37,9 +41,10 @@ public final class RestartProof {
   private static final int LAST_INDEX = 6;
   private static final int FINGERPRINT = 7;
   private static final int STAMP = 8;
+  private static final int RAN_AT = 9;
 
   /** A crash in the middle of a change then leaves no proof. */
-  private static final int CHECK = 9;
+  private static final int CHECK = 10;
 
   private final Group group;
   private final SegmentLog log;
@@ -64,7 +69,7 @@ public final class RestartProof {
       System.arraycopy(left, 0, numbers, 0, left.length);
     }
     openedAt = group.millis();
-    keepInMemory();
+    renew();
   }
 
   /** Keeps the proof only if the disk holds all that it marks. Call before the disk is changed. */
@@ -93,7 +98,6 @@ public final class RestartProof {
     try {
       cells = group.host().machineMemory().keep(name, numbers.length);
       hasWarned = false;
-      save();
     } catch (UncheckedIOException e) {
       if (!hasWarned) {
         LOG.warn(
@@ -115,18 +119,24 @@ public final class RestartProof {
     return numbers[STAMP];
   }
 
-  /** Call before asking for receipts. Those that have lapsed stay so. */
+  /** Call before asking for receipts. */
+  public void restamp() {
+    numbers[STAMP] = group.millis();
+    save();
+  }
+
+  /** Call every second, in Raft or not. Receipts that have lapsed stay so. */
   public void renew() {
-    if (hasLapsed(stamp(), group)) {
+    if (hasLapsed()) {
       Arrays.fill(numbers, FIRST_RECEIPT, FIRST_RECEIPT + 2, 0);
     }
-    numbers[STAMP] = group.millis();
+    numbers[RAN_AT] = group.millis();
     keepInMemory();
     save();
   }
 
-  public static boolean hasLapsed(long since, Group group) {
-    long age = group.millis() - since;
+  private boolean hasLapsed() {
+    long age = group.millis() - numbers[RAN_AT];
     return age < 0 || age >= RECEIPT_MILLIS;
   }
 
@@ -144,7 +154,7 @@ public final class RestartProof {
 
   public boolean isHonouredBy(long peersReceipt) {
     return peersReceipt != 0
-        && !hasLapsed(stamp(), group)
+        && !hasLapsed()
         && (peersReceipt == numbers[FIRST_RECEIPT] || peersReceipt == numbers[FIRST_RECEIPT + 1]);
   }
 

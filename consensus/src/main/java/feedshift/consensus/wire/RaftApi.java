@@ -171,6 +171,7 @@ public final class RaftApi {
    * @param start the caller's {@link RestartProof#start}
    * @param readsAllEntries always true, for release 0.9.3
    * @param stamp the caller's {@link RestartProof#stamp}
+   * @param sentAt the time by the clock of that stamp
    */
   public record Survey(
       int group,
@@ -178,10 +179,11 @@ public final class RaftApi {
       long start,
       boolean readsAllEntries,
       boolean remembersPromises,
-      long stamp) {
+      long stamp,
+      long sentAt) {
     /** From a caller that has no restart proof. */
     public Survey(int group, long committed, boolean remembersPromises) {
-      this(group, committed, 0, true, remembersPromises, 0);
+      this(group, committed, 0, true, remembersPromises, 0, 0);
     }
   }
 

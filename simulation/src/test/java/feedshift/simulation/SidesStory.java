@@ -131,8 +131,13 @@ final class SidesStory {
     run.step("the " + dc + " " + departure);
     long start = run.lose(dc);
     depart(dc, departure);
-    // Its log is mirrored to the end, but only control tells the other side that a view serves.
-    boolean losesLittle = departure == Departure.CONTROL_DIES_FIRST && !run.has(Procedure.VIEWS);
+    // A log that outlives control is mirrored to the end, but only control tells the other side
+    // that a view serves.
+    boolean logOutlivesControl =
+        departure == Departure.CONTROL_DIES_FIRST
+            && Arrays.stream(cluster.nodes(dc, Role.CONTROL))
+                .noneMatch(node -> cluster.has(node, Role.LOG));
+    boolean losesLittle = logOutlivesControl && !run.has(Procedure.VIEWS);
     long mirroredUntil = losesLittle ? run.unsettledSince() : start;
     long end = clients.micros();
     if (abandons) {

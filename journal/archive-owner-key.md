@@ -34,6 +34,21 @@ A new cluster claims by itself, with a create that leaves an existing object alo
 
 A snapshot of running machines with their memory has the key. So does a copy that reaches a running node of the original. The docs state both limits.
 
+## A copy that runs with the original's memory
+
+The proof above extends to it. In one run, all nodes are paused for a minute, go on, and take the delete of an archived post. They must erase it unaided, since a pause may cost only time.
+In the other, a snapshot with memory is taken at the start of that pause. The original stays paused, and the copy goes on and takes the same delete. The copy has the same memory, disks, archive, clocks and messages as the first run, so it overwrites the original's post.
+`LimitsOfErasureTest.aCopyWithItsMemoryDoesAllThatAPausedOriginalMust` plays both in the simulation, in which one seed gives an exact copy. Their traces are equal, and the original is left with no file that has the text.
+
+So no rule closes it, unless every pause is to need `archive claim`. A copy whose nodes reach a running log node of the original has the original's addresses and secret, and to that node it is a peer that has restarted.
+
+The proof needs an original that has stood still since the snapshot. If it runs on, it could leave signs in the archive. I weighed two such designs for 0.13.0, and built neither.
+
+| design | against |
+| --- | --- |
+| The owner draws a new key every few seconds | Several nodes would write one object, and the archive has no conditional overwrite. A late write could undo an operator's claim, or leave the cluster without its key |
+| Each node counts up in an object of its own, and one that finds its count ahead of its memory gives up the key | It would narrow the case to young snapshots and halted originals. But a copy's node can pass the key on before it has looked, and whichever side looks second loses, which may be the original |
+
 ## What the first prototype got wrong
 
 A second reader, a model, found the first three. The last came from reading the paths that now run without a claim.

@@ -39,7 +39,25 @@ A new log leader's first events reach a cut one round trip to control later than
 ## What is left
 
 - If a log replica is away at the end of an outage of control, or has restarted late in it, its partitions' events still come in one step. That costs the other side time, and no right answer. The marks in the log would end it.
-- Old disks also take back what a side had shown of the other's events. It shows those again in their order, as in a catch-up. The promises do not cover three old disks of one group, and this is not mended.
+- Old disks also take back what a side had shown of the other's events. It shows those again in their order, as in a catch-up. The promises do not cover three old disks of one group, and this is not mended. The next section has what is known.
+
+## What old disks take back of the other side's events
+
+I looked at this again for release 0.13.0. It needs more than old disks under all of control.
+If the gateways keep running, they see that control lacks records, answer 503 and restart. In the simulation the cuts had caught up by then. With the whole side restarted in a partition, a counter of 12,000 read 4,200 for one read after the heal, with `Feedshift-Behind`.
+`FirstCutTest.oldDisksOfControlTakeBackNothingThatItsSideHadShown` has that run, and is expected to fail.
+
+There is no proof that it cannot be mended, since the log still has every event that was shown. None of these was built.
+
+| option | against |
+| --- | --- |
+| A gateway remembers what it has shown | Gateways that keep running are safe already |
+| No read in a catch-up until the side has once been complete | After an ordinary power cut of an hour, the side would give 503 until it had all of that hour |
+| No read until the cut holds what the log had mirrored when the era began | After a plain outage of control, the mirror has the whole backlog, so the side would wait for that too |
+| **The same, with what the log had offered to control of the mirror** | It costs an ordinary restart almost nothing, and is the one to build |
+
+The last option extends `OfferedPosition` and `OfferSurvey` to the mirrored streams. Control must keep the result in its ledger for a new leader, and tell the gateways to wait for it.
+The wait must end if an operator vouches or abandons the other side, or if that side's cuts never take the events. A mistake there keeps a sound side down after an ordinary restart, so it needs runs on real processes, for which this round had no time.
 
 ## Wrong guesses
 

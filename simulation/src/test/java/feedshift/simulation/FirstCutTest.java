@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.control.ledger.PeerApi;
 import feedshift.core.config.Role;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * After a restart of control, the other side gets in one cut all that readers may have seen, and
@@ -48,6 +50,38 @@ class FirstCutTest {
     }
 
     assertThat(stepsForTheWest()).containsExactly((long) EVENTS);
+  }
+
+  /** An open bug. See "What is left" in journal/first-cut-of-an-era.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
+  void oldDisksOfControlTakeBackNothingThatItsSideHadShown() {
+    world.runFor(Duration.ofSeconds(2));
+    Disks old = Disks.of(cluster);
+    for (long id = 0; id < EVENTS; id += 200) {
+      app.save(
+          WEST, App.each(id, 200, each -> app.like(Scenario.CROWD, each, Scenario.AUTHOR, each)));
+      world.runFor(Duration.ofMillis(50));
+    }
+    world.runFor(Duration.ofSeconds(3));
+    String user = "/v1/users/" + Scenario.CROWD;
+    assertThat(app.counter(EAST, user, "likes")).isEqualTo(EVENTS);
+
+    cluster.cutLink();
+    cluster.kill(cluster.nodes(EAST));
+    old.restore(control);
+    cluster.start(cluster.nodes(EAST));
+    world.runFor(Duration.ofSeconds(5));
+    world.heal();
+    long least = EVENTS;
+    for (int read = 0; read < 100; read++) {
+      Http.Reply reply = app.once(EAST, App.read(user + "/counters"));
+      least = reply.status() == 200 ? Math.min(least, reply.json().get("likes").asLong()) : least;
+      world.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(app.counter(EAST, user, "likes")).isEqualTo(EVENTS);
+    KnownIssue.unless(least == EVENTS, "a counter fell to " + least);
   }
 
   @ParameterizedTest

@@ -13,7 +13,7 @@ That was right until a shard could cut over on two copies. Guarding the third co
 | --- | --- | --- | --- |
 | answering | is verified and not barred, and the row store serves its shard | nothing | nothing |
 | awaited | is not, and no sibling may answer either | 160 MiB | nothing |
-| trailing or standby | any other, and a relay's scratch file | 512 MiB | an eighth of the node's copies, up to 256 MiB, if a copy on its machine answers |
+| trailing or standby | any other, and a relay's scratch file | 512 MiB | an eighth of the node's copies, up to 256 MiB, if one of its own copies answers, or a sibling on its machine |
 
 The last rank gives its space back when three eighths of what it leaves are free, which is the earlier 192 MiB beside a log.
 
@@ -29,4 +29,5 @@ These were reasoned about, and not built.
 ## What it does not do
 
 The ledger knows machines, and not disks. A row node with a disk of its own beside a log node still leaves 512 MiB of it.
+Without a log, it keeps nothing for another row store's node on the same machine. A verified copy ranks last while it is barred, as when one of its views is built again, though it is never dropped.
 It looks at the free space before each write and books nothing, so several nodes can pass a limit by the writes that they have under way.

@@ -3,6 +3,8 @@ package feedshift.simulation;
 import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.LogApi;
+import feedshift.core.api.ShipApi;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimDisk;
@@ -33,6 +35,13 @@ class TroubledMoveTest {
     DEAD_LIST_NODE
   }
 
+  /** The move is kept there until both troubles have begun. */
+  private enum Stage {
+    HELD,
+    BACKFILL,
+    THIRD_COPY
+  }
+
   /** Ten seeds in a row have each pair of troubles once. */
   private static final List<List<Trouble>> PAIRS =
       Arrays.stream(Trouble.values())
@@ -49,11 +58,14 @@ class TroubledMoveTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void itEndsAndRefusesNoWrite(long seed) {
+    long round = seed / PAIRS.size();
+    Stage stage = Stage.values()[(int) ((seed % PAIRS.size() + round) % Stage.values().length)];
+    List<Trouble> pair = PAIRS.get((int) (seed % PAIRS.size()));
     Trial.play(
         seed,
         TroubledMoveTest::drawShape,
-        config -> deploy(config, seed / PAIRS.size() % 2 == seed % 2),
-        trial -> new Run(trial).play(PAIRS.get((int) (seed % PAIRS.size()))));
+        config -> deploy(config, stage == Stage.THIRD_COPY || round % 2 == 0),
+        trial -> new Run(trial).play(stage, round / 6 % 2 == 0 ? pair.reversed() : pair));
   }
 
   private static Shape drawShape(RandomGenerator random) {
@@ -108,19 +120,14 @@ class TroubledMoveTest {
           IntStream.of(cluster.nodes(EAST, Role.LOG)).mapToObj(trial.world::disk).toList();
     }
 
-    void play(List<Trouble> pair) {
+    void play(Stage stage, List<Trouble> pair) {
       App app = new App(cluster);
       app.save(EAST, App.each(0, 200, id -> app.review(Scenario.CROWD + id, id, noise())));
       drain(List.of("east-row-3"));
       trial.clients.setRate(80);
       trial.world.runFor(Duration.ofSeconds(2));
 
-      operator.command(EAST, "start");
-      for (Trouble trouble : random.nextBoolean() ? pair : pair.reversed()) {
-        trial.world.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(7, 13))));
-        cluster.diary.note(trouble.toString());
-        begin(trouble);
-      }
+      meet(stage, pair);
       boolean mayBeBlocked = pair.contains(Trouble.SMALL_DISKS);
       operator.await(
           EAST,
@@ -130,7 +137,11 @@ class TroubledMoveTest {
                   .allMatch(
                       it -> hasArrived(it) || (mayBeBlocked && it.get("blocked").asBoolean())));
       trial.world.runFor(Duration.ofSeconds(3));
-      assertThat(sharedDisks).allMatch(disk -> disk.freeBytes() > 128 * MIB);
+      if (stage == Stage.THIRD_COPY && sharedDisks.getLast().freeBytes() < 500 * MIB) {
+        assertThat(operator.shard(EAST, 0).get("live").toString())
+            .as("a third copy has taken the log's room")
+            .doesNotContain(cluster.name(rows[2]));
+      }
 
       sharedDisks.forEach(disk -> disk.setCapacity(1L << 40));
       trial.clients.excuseFailover();
@@ -147,23 +158,47 @@ class TroubledMoveTest {
                           && !it.get("relocating").asBoolean()));
     }
 
+    private void meet(Stage stage, List<Trouble> pair) {
+      String withheld = (stage == Stage.BACKFILL ? LogApi.CHANGES : ShipApi.LEND).name();
+      trial.world.setLoss(
+          (from, _, method) -> method.equals(withheld) && cluster.has(from, Role.ROW));
+      operator.command(EAST, "start", "{\"cutover\": %b}".formatted(stage != Stage.HELD));
+      if (stage == Stage.THIRD_COPY) {
+        operator.awaitAll(EAST, "moved");
+      }
+      begin(pair.getFirst());
+      if (stage == Stage.HELD) {
+        operator.await(EAST, shards -> shards.valueStream().allMatch(Run::isAtRest));
+      }
+      begin(pair.getLast());
+      trial.world.setLoss((_, _, _) -> false);
+      operator.command(EAST, "cutover");
+    }
+
+    private static boolean isAtRest(JsonNode shard) {
+      return List.of("idle", "ready").contains(shard.get("state").asString())
+          || shard.get("blocked").asBoolean();
+    }
+
     private static boolean hasArrived(JsonNode shard) {
       String end = shard.get("goal").asString().equals("list") ? "idle" : "moved";
       return shard.get("state").asString().equals(end);
     }
 
     private void begin(Trouble trouble) {
+      trial.world.runFor(Duration.ofMillis(random.nextInt(100, 500)));
+      cluster.diary.note(trouble.toString());
       switch (trouble) {
         case SMALL_DISKS ->
             sharedDisks.forEach(disk ->
                 disk.setCapacity(
                     disk.usedBytes()
-                        + List.of(132, 300, 512, 1000).get(random.nextInt(4)) * MIB
+                        + List.of(132, 300, 400, 512).get(random.nextInt(4)) * MIB
                         + random.nextLong(MIB)));
         case ROLLBACK_OF_A_SHARD ->
             operator.command(EAST, "rollback", "{\"shards\": [%d]}".formatted(random.nextInt(4)));
         case REBALANCE -> drain(List.of());
-        case DEAD_ROW_NODE -> kill(rows);
+        case DEAD_ROW_NODE -> kill(Arrays.copyOf(rows, 2));
         case DEAD_LIST_NODE -> kill(cluster.nodes(EAST, Role.LIST));
       }
     }

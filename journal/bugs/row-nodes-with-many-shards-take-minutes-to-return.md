@@ -24,4 +24,4 @@ Such a node reads the end of the log up to five times, where it read it once. No
 
 ## Test
 
-`ApplyRangeTest`, and the script `row_nodes_with_many_shards_take_minutes_to_return`.
+`ApplyRangeTest`, which counts builds. The script `row_nodes_with_many_shards_take_minutes_to_return` failed in its set-up twice, on busy cores, so the time of a restart was not measured with this change.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`NodeCacheTest.aRoundOfOffersCostsInProportionToTheParts`, and the script `short_cache_keeps_an_idle_row_node_busy`.
+`NodeCacheTest.aRoundOfOffersCostsInProportionToTheParts`. It works out under 50,000 shares, and 95 million if the level is not kept. The script `short_cache_keeps_an_idle_row_node_busy` was not run with this change.

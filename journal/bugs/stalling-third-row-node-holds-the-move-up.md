@@ -24,4 +24,4 @@ While the log keeps chunks waiting, a node probes each relay every 2 s.
 
 ## Test
 
-`RelaysTest.aNodeThatStallsAgainAndAgainIsSoonLeftOut`, and the script `stalling_third_row_node_holds_the_move_up`.
+`RelaysTest.aNodeThatStallsAgainAndAgainIsSoonLeftOut`, and the script `stalling_third_row_node_holds_the_move_up`. In its one run, on busy cores, the move took 30 s beside the stalls and 17 s with the node dead.

@@ -22,6 +22,20 @@ The log keeps those events, so no restart helped.
 
 **A post's first four takedowns lie among its records,** which a reader has in hand anyway. So up to three cost no look-up. One place in the directory's position tells which posts an earlier release has filed. Those, and posts with more takedowns, take one look-up where they took up to four, and it counts against the budget.
 
+**A block's marks travel once,** among the headers. We first only ended a chunk by its marks, which needs no new format and remains for clusters of an earlier version. With that alone, a list node with 64 shards was back 39 s after an import of 150,000 blocks, and with marks sent once after 8 s. These were single runs on a busy host, whose load differed.
+
+## What it gave
+
+`LopsidedHistoriesTest` counted this on 0.12.0, for the costliest task with 2,500 and then 25,000 posts. Now no call may grow in that way.
+
+| history | call | 0.12.0 |
+| --- | --- | --- |
+| every post hidden | newest posts | 2,404 and 14,328 file reads |
+| any | a digest's sum | 0.3 and 3 MB allocated, and up to 3,125 and 50,609 file reads with takedowns |
+| blocks, 4,096 shards | a live cut of 64 KiB | an answer of 36 MB, and 180 MB allocated |
+
+A cluster in which 0.12.0 had saved 100,000 hidden and restored posts was stopped and started on this release. Its move ended in 82 s on a very busy host.
+
 ## What we did not choose
 
 None of these was built, so they have no measured numbers.
@@ -35,7 +49,7 @@ None of these was built, so they have no measured numbers.
 | Foretell the next chunks' ends after a short chunk | That costs the directory's work 24 times. So costly chunks are fetched one after another |
 | Tell the log each call's timeout, or cancel a call by a message | Every query would change. With joining, a read that nobody awaits is wasted once at most |
 
-A count of deleted texts may join only the repeats of its own question. Our first design keyed it by the author alone, and a count that began before a delete could then have answered 0 after it.
+A count of deleted texts may join only the repeats of its own question. If it joined any count for the same author, one that began before a delete could answer 0 after it. For a like reason, an export's range is shared only until the erasure's horizon moves.
 
 ## Tests
 

@@ -133,6 +133,25 @@ class LopsidedHistoriesTest {
         (call, cost) -> assertThat(cost.answer).as(call).isLessThan(8 * CHUNK_BYTES));
   }
 
+  @Test
+  void theRepeatOfASlowCallReadsNothing() {
+    History history = new History(new Shape(List.of(EDIT, DELETE), false), SHORT);
+    history.purge();
+    history.world.setBackgroundDelay(ASKED, Duration.ofMillis(300));
+    Place end = history.end;
+    var range = new LogApi.EventsQuery(0, new Place(SHORT, 0), end);
+    var page = new StreamApi.ReadQuery(range, new StreamApi.Filter(-1, 0, 1), 300, 1 << 20);
+    var chunk = new ChangesQuery(0, Places.START, new Place(100, 0), new int[0], true);
+    var sum = new LogApi.PostSumsQuery(0, end, new long[] {HEAVY_USER, FIRST_TIME + SHORT});
+
+    history.assertRepeatIsFree(LogApi.CHANGES, chunk.takingEvents());
+    history.assertRepeatIsFree(LogApi.POST_SUMS, sum);
+    history.assertRepeatIsFree(
+        ErasureApi.WAITING, new ErasureApi.WaitingQuery(0, HEAVY_USER, Places.START, 1));
+    history.assertRepeatIsFree(LogApi.EVENTS, range);
+    history.assertRepeatIsFree(StreamApi.READ, page);
+  }
+
   /** One partition's log. Half of its events are one user's. */
   private static final class History {
     private final TestCluster cluster;
@@ -279,6 +298,16 @@ class LopsidedHistoriesTest {
                   StreamApi.READ,
                   new StreamApi.ReadQuery(range.apply(from), filter, 10_000, 1 << 20))
               .reached());
+    }
+
+    <Q> void assertRepeatIsFree(Method<Q, ?> method, Q query) {
+      long before = disk.reads;
+      ask(method.name(), method, query);
+      long after = disk.reads;
+      ask(method.name(), method, query);
+
+      assertThat(after).as(method.name()).isGreaterThan(before);
+      assertThat(disk.reads).as(method.name()).isEqualTo(after);
     }
 
     /** Makes a few calls in a row in each round of the history. Each must get further. */

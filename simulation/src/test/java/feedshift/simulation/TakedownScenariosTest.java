@@ -10,6 +10,7 @@ import static feedshift.simulation.Scenario.READERS_FEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
@@ -84,6 +85,40 @@ class TakedownScenariosTest {
     inBothOnceSettled(dc -> assertThat(shown(dc)).isZero());
     assertThat(app.get(EAST, OF_AUTHOR + "/posts/1").status()).isEqualTo(410);
     operator.verify(WEST);
+  }
+
+  @Test
+  void aFollowerOfManyAccountsThatWereTakenDownGetsWhatIsLeftAndWhatComesBack() {
+    int accounts = 40;
+    for (long user = CROWD; user < CROWD + accounts; user++) {
+      long spammer = user;
+      app.save(EAST, App.each(1, 400, id -> app.checkin(spammer, id, App.RESTAURANT)));
+      app.save(EAST, App.each(2, 399, id -> app.hide(spammer, 1000 + id, id)));
+    }
+    settle();
+    app.save(WEST, App.each(0, accounts, i -> app.follow(READER, i, CROWD + i)));
+    inBothOnceSettled(dc -> assertThat(app.feed(dc, READERS_FEED)).hasSize(accounts));
+
+    app.save(WEST, App.each(0, accounts, i -> app.unhide(CROWD + i, 2000, 400 - 9 * i)));
+    operator.reach("start", "moved");
+    inBothOnceSettled(dc -> assertThat(app.feed(dc, READERS_FEED)).hasSize(2 * accounts));
+  }
+
+  @Test
+  void theCountOfErasuresWaitsForReplicasThatAreStillCounting() {
+    int posts = 20_000;
+    app.save(EAST, App.each(1, posts, id -> app.review(AUTHOR, id, "a")));
+    app.save(EAST, App.each(1, posts, id -> app.delete(AUTHOR, posts + id, id)));
+    settle();
+    Arrays.stream(cluster.nodes(EAST, Role.LOG))
+        .forEach(node -> world.setBackgroundDelay(node, Duration.ofMillis(1500)));
+    long began = world.nanoTime();
+
+    String path = "/v1/admin/erasures/" + AUTHOR;
+    Http.Reply reply = app.once(EAST, new Http.Call("GET", path, "admin", null, new byte[0]));
+
+    assertThat(reply.json().required("waiting").asInt()).isEqualTo(posts);
+    assertThat(Duration.ofNanos(world.nanoTime() - began)).isGreaterThan(Duration.ofSeconds(5));
   }
 
   @ParameterizedTest

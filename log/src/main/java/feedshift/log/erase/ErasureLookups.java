@@ -29,6 +29,9 @@ import java.util.function.Supplier;
 record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place horizon) {
   private static final Duration COUNT_PATIENCE = Duration.ofSeconds(4);
 
+  /** Its caller comes back after it has tried the other two replicas. */
+  private static final Duration EXPORT_PATIENCE = Duration.ofSeconds(40);
+
   CompletableFuture<ErasureApi.Deletes> deletes(ErasureApi.DeletesQuery query) {
     if (!end.holds(query.visible())) {
       throw new Refused(
@@ -65,36 +68,49 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
         .thenApply(ErasureApi.Waiting::new);
   }
 
-  /** Takes the texts out of an export's range that its files may yet hold. */
-  CompletableFuture<LogApi.Events> forExport(LogApi.EventsQuery query, LogApi.Events range) {
-    return read(() -> {
-      // An export must hold or imply the delete of each erased post, or it could not be imported.
-      Place limit = Places.min(horizon, query.to());
-      Predicate<EventView> isDead = texts.deadIn(query.from(), range.reached(), limit);
-      ByteWriter out = new ByteWriter(range.events().length);
-      IntArrayList lostDeletes = new IntArrayList();
-      EventView event = new EventView();
-      for (ByteReader in = new ByteReader(range.events()); in.hasRemaining(); ) {
-        if (event.wrapNext(in).isErased()
-            && !texts.isDead(event, query.to())
-            && texts.isDead(event, end)) {
-          if (texts.isDead(event, horizon)) {
-            throw new Refused(
-                Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
-          }
-          // The log had lost this delete, and has saved it again only after the export's cut.
-          if (!partition.layout().isAtLeast(ClusterVersion.V0_10_0)) {
-            throw new Refused(
-                Refused.Reason.CUT_TOO_OLD,
-                "an erased post was deleted again since the export began");
-          }
-          lostDeletes.add(out.size());
+  /**
+   * Takes the texts out of an export's range that its files may yet hold. A repeat shares the
+   * result only until the horizon moves, since it may have texts that are then erased.
+   */
+  CompletableFuture<LogApi.Events> forExport(
+      Object asked, LogApi.EventsQuery query, LogApi.Events range, SharedReads reads) {
+    return reads.run(
+        partition,
+        new SharedReads.Read<>(
+            List.of(texts, asked, range.reached(), horizon),
+            partition.host().background(),
+            EXPORT_PATIENCE,
+            () -> withoutDeadTexts(query, range),
+            events -> events.events().length));
+  }
+
+  private LogApi.Events withoutDeadTexts(LogApi.EventsQuery query, LogApi.Events range) {
+    // An export must hold or imply the delete of each erased post, or it could not be imported.
+    Place limit = Places.min(horizon, query.to());
+    Predicate<EventView> isDead = texts.deadIn(query.from(), range.reached(), limit);
+    ByteWriter out = new ByteWriter(range.events().length);
+    IntArrayList lostDeletes = new IntArrayList();
+    EventView event = new EventView();
+    for (ByteReader in = new ByteReader(range.events()); in.hasRemaining(); ) {
+      if (event.wrapNext(in).isErased()
+          && !texts.isDead(event, query.to())
+          && texts.isDead(event, end)) {
+        if (texts.isDead(event, horizon)) {
+          throw new Refused(
+              Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
         }
-        EventView line = isDead.test(event) ? ErasedText.shortest(event) : event;
-        out.putSized(line.array(), line.offset(), line.length());
+        // The log had lost this delete, and has saved it again only after the export's cut.
+        if (!partition.layout().isAtLeast(ClusterVersion.V0_10_0)) {
+          throw new Refused(
+              Refused.Reason.CUT_TOO_OLD,
+              "an erased post was deleted again since the export began");
+        }
+        lostDeletes.add(out.size());
       }
-      return new LogApi.Events(range.reached(), out.toArray(), lostDeletes.toIntArray());
-    });
+      EventView line = isDead.test(event) ? ErasedText.shortest(event) : event;
+      out.putSized(line.array(), line.offset(), line.length());
+    }
+    return new LogApi.Events(range.reached(), out.toArray(), lostDeletes.toIntArray());
   }
 
   private <T> CompletableFuture<T> read(Supplier<T> reading) {

@@ -72,10 +72,13 @@ public final class ErasureService {
         .waiting(query, eraser.mayKeepTextOf(query.author()) ? Places.START : query.clean(), reads);
   }
 
-  /** Takes deleted texts out of an export's range. */
-  public CompletableFuture<LogApi.Events> forExport(LogApi.EventsQuery query, LogApi.Events range) {
+  /** Takes deleted texts out of an export's range. {@code asked} is equal for a call's repeats. */
+  public CompletableFuture<LogApi.Events> forExport(
+      Object asked, LogApi.EventsQuery query, LogApi.Events range) {
     Eraser eraser = byPartition.apply(query.partition());
-    return eraser.informed().thenCompose(_ -> eraser.lookups().forExport(query, range));
+    return eraser
+        .informed()
+        .thenCompose(_ -> eraser.lookups().forExport(asked, query, range, reads));
   }
 
   private ErasureLookups lookups(int partition) {

@@ -11,8 +11,9 @@
  *   <li>Cuts: the {@code ControlLink} reports the positions that control makes them from. The
  *       {@code OfferedPosition} bounds what it has let control take.
  *   <li>Reading: the {@code RangeService} serves stores, exports and the other side's mirror, and
- *       the {@code OwnWritesService} serves gateways. The {@code LogReader} finds the entries.
- *       After a start, the {@code CopyCheck} has the stores compare their copies with the log.
+ *       the {@code OwnWritesService} serves gateways. The {@code LogReader} finds the entries, the
+ *       {@code ChunkReader} bounds each call's work, and {@code SharedReads} runs it once. After a
+ *       start, the {@code CopyCheck} has the stores compare their copies with the log.
  *   <li>Refills: {@code CopyBack} fetches the home stream from the other data center, and {@code
  *       DivergedEventReplayer} then saves what only an {@code OldLog} holds. The {@code ServedMark}
  *       and the {@code UncommittedEntryFilter} tell which of its entries were never acknowledged.

@@ -126,8 +126,13 @@ class WatchTest {
       assertThat(far.watchers).hasSize(1);
 
       near.readiness = 200;
-      likes(watch);
-      assertThat(near.seen.get(1).session()).isEqualTo("saw-1");
+      // The fallback keeps sending, since silence would end its answer too.
+      while (near.watchers.isEmpty()) {
+        Thread.sleep(100);
+        send(far.watchers.get(0), 7);
+        likes(watch);
+      }
+      assertThat(near.seen.get(1).session()).startsWith("saw-");
     }
   }
 

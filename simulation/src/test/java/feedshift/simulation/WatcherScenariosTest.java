@@ -171,7 +171,12 @@ class WatcherScenariosTest {
 
   @Test
   void aViewerWhoWritesNothingDelaysNoEventThoughTheCutsTrail() {
-    makeTheCutsTrail();
+    // The stores' reports are late, so cuts become visible as often as ever.
+    for (int list : cluster.nodes(EAST, Role.LIST)) {
+      for (int control : cluster.nodes(EAST, Role.CONTROL)) {
+        world.setDelay(list, control, Duration.ofMillis(600), Duration.ZERO);
+      }
+    }
     Client plain = new Client("posts=" + POST);
     List<Client> viewers =
         LongStream.range(1, 50)

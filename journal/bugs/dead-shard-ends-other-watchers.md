@@ -14,12 +14,14 @@ Watchers share reads, and a read that failed ended all of its watchers.
 
 ## Fix
 
-After a shared read has failed, each of its watchers gets a read of its own, and ends only if that fails too.
+A failed read ends those of its watchers that have a subject on a shard with no live copy. The others wait for their next turn. They end at the third failure in a row, or at once if control names no such shard. A second chance in that case was tried, and made watchers end too late in an outage of control.
+
+The first fix gave each watcher of a failed read one of its own. An independent test, by a model, broke that with 1,500 and 6,000 watchers. Those reads filled the gateway's slots, so up to all of the sound watchers ended, and 5 to 50 pages of the sound node failed. The present fix makes no further read.
 
 ## Cost
 
-One read for each watcher of a failed batch, which is what opening them again had cost.
+The other watchers miss two to three seconds of changes when a shard dies. If control has not named the shard within a read's two seconds, they all end, as before.
 
 ## Test
 
-`WatcherScenariosTest.aDeadShardEndsOnlyItsOwnWatchers`, and the script `dead_shard_ends_other_shards_watchers`.
+`WatcherScenariosTest.aDeadShardEndsOnlyItsOwnWatchersAndFailsNoOtherRead`. The scripts are `dead_shard_ends_other_shards_watchers` and `dead_shard_still_ends_thousands_of_other_watchers`.

@@ -25,6 +25,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -236,22 +238,39 @@ class WatcherScenariosTest {
     assertThat(later.likes()).containsExactly(1L);
   }
 
-  @Test
-  void aDeadShardEndsOnlyItsOwnWatchers() {
-    List<String> queries = App.each(CROWD, 40, user -> "users=" + user);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeadShardEndsOnlyItsOwnWatchersAndFailsNoOtherRead(boolean hangs) {
+    List<String> queries = App.each(CROWD, 1500, user -> "users=" + user);
     List<Client> clients = queries.stream().map(Client::new).toList();
     world.runFor(SECOND);
-    cluster.kill(cluster.nodes(EAST, Role.LIST)[0]);
-    world.runFor(Duration.ofSeconds(8));
+    int list = cluster.nodes(EAST, Role.LIST)[0];
+    if (hangs) {
+      world.pause(list);
+    } else {
+      cluster.kill(list);
+    }
+    // Its calls go to no store, so only the gateway's own limits could fail it.
+    List<Integer> statuses = new ArrayList<>();
+    for (int step = 0; step < 160; step++) {
+      cluster.send(gateway.number, counters(""), reply -> statuses.add(reply.status()));
+      world.runFor(Duration.ofMillis(50));
+    }
 
     List<Boolean> readsFail =
         queries.stream()
-            .map(query -> new Http.Call("GET", "/v1/counters?" + query, "app", null, new byte[0]))
-            .map(call -> cluster.call(gateway.number, call).status() != 200)
+            .map(query -> cluster.call(gateway.number, counters(query)).status() != 200)
+            .limit(200)
             .toList();
     assertThat(readsFail).contains(true, false);
-    assertThat(clients.stream().map(client -> client.hasEnded))
+    assertThat(clients.stream().limit(200).map(client -> client.hasEnded))
         .containsExactlyElementsOf(readsFail);
+    assertThat(clients.stream().filter(client -> client.hasEnded).count()).isBetween(650L, 850L);
+    assertThat(statuses).containsOnly(200);
+  }
+
+  private static Http.Call counters(String query) {
+    return new Http.Call("GET", "/v1/counters?" + query, "app", null, new byte[0]);
   }
 
   @Test

@@ -50,7 +50,7 @@ final class ShardLiveness {
         .orElse(-1);
   }
 
-  private boolean hasLiveCopy(ShardStatus shard) {
+  boolean hasLiveCopy(ShardStatus shard) {
     Role serving = Role.servingIn(shard.epoch());
     return Arrays.stream(shard.live())
         .anyMatch(node -> layout.knows(node) && layout.node(node).roles().contains(serving));

@@ -109,6 +109,14 @@ public final class StatusBoard {
     return latest;
   }
 
+  /** Whether the latest status has such a shard, with no live copy in its serving store. */
+  public boolean isUnserved(int shard) {
+    Seen seen = latest();
+    return seen != null
+        && shard < seen.status().servingShards().size()
+        && !liveness.hasLiveCopy(seen.status().servingShards().get(shard));
+  }
+
   /** How many shards the latest move has. */
   public int shardCount() {
     Seen seen = latest;

@@ -2,6 +2,7 @@ package feedshift.gateway.stream;
 
 import feedshift.core.api.Cut;
 import feedshift.core.config.ClusterVersion;
+import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Problem;
@@ -47,6 +48,9 @@ public final class CounterWatchers {
 
   /** It bounds the stores' work for one loop's watchers to 125,000 counters a second. */
   private static final int MOST_SUBJECTS = 50_000;
+
+  /** A watcher's reads may also fail for another reason while some shard is down. */
+  private static final int MOST_FAILURES = 3;
 
   private static final int FEWEST_SUBJECTS = 2000;
   private static final int HEAP_BYTES_PER_SUBJECT = 500;
@@ -248,11 +252,8 @@ public final class CounterWatchers {
             response -> {
               if (response.status() == 200) {
                 deliver(kind, members, batch, response, startNanos);
-              } else if (members.size() == 1) {
-                members.keySet().forEach(this::end);
               } else {
-                // One subject on a shard that is down must not end the other watchers.
-                members.keySet().forEach(watcher -> readInBatches(kind, List.of(watcher)));
+                members.keySet().forEach(this::afterFailure);
               }
             });
     try {
@@ -272,6 +273,22 @@ public final class CounterWatchers {
     }
   }
 
+  /**
+   * A shard that is down fails the whole of a shared read, but ends only its own watchers. The
+   * others wait for their next turn, since reads of their own would crowd out the pages.
+   */
+  private void afterFailure(Watcher watcher) {
+    Sharding sharding = node.safeCut().sharding(node.layout());
+    boolean mayBeBystander =
+        node.lacksAShard()
+            && watcher.keys().mapToInt(sharding::contentOf).noneMatch(node.status()::isUnserved);
+    if (mayBeBystander && ++watcher.failures < MOST_FAILURES) {
+      enqueue(watcher, host.nanoTime());
+    } else {
+      end(watcher);
+    }
+  }
+
   private void deliver(
       Kind kind,
       Map<Watcher, CountsBatch.Share> members,
@@ -285,6 +302,7 @@ public final class CounterWatchers {
       Watcher watcher = member.getKey();
       // The read's cut may be of a later history than the one that the session was checked against.
       if (watcher.history.equals(history) && !watcher.session.hasLostAnything()) {
+        watcher.failures = 0;
         watcher.session.saw(cut);
         if (batch.ownWritesEnd() > 0) {
           watcher.session.wrote(kind.viewer, node.dc(), batch.ownWritesEnd());

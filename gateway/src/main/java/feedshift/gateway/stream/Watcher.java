@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ final class Watcher implements Response.Stream {
 
   /** When its counters are to be read next. */
   long dueNanos;
+
+  /** How many of its reads have failed in a row. */
+  int failures;
 
   /** The cluster's history when its session was last checked. */
   String history = "";
@@ -85,6 +89,13 @@ final class Watcher implements Response.Stream {
     } else if (isSilent) {
       send(HEARTBEAT);
     }
+  }
+
+  /** The ids by which its subjects are placed in shards. */
+  LongStream keys() {
+    return LongStream.concat(
+        LongStream.concat(LongStream.of(counts.users()), LongStream.of(counts.restaurants())),
+        counts.posts().stream().mapToLong(Query.PostId::author));
   }
 
   boolean isListening() {

@@ -24,5 +24,5 @@ While a gateway is upgraded and most of a partition's log replicas are not, each
 
 ## Test
 
-`WatcherScenariosTest.everyEventHasTheViewersSavedWritesThoughTheCutsTrail` replaces a test of the weaker promise. Beside it are `aViewerWhoWritesNothingDelaysNoEventThoughTheCutsTrail` and `aLogOfAnOlderReleaseStillGivesTheViewersWrites`. The script is `watcher_with_a_viewer_is_late_in_a_surge`.
+`WatcherScenariosTest.everyEventHasTheViewersSavedWritesThoughTheCutsTrail` replaces a test of the weaker promise. Beside it are `aViewerWhoWritesNothingDelaysNoEventThoughTheCutsTrail` and `aLogOfAnOlderReleaseStillGivesTheViewersWrites`. The first of those two passes on the old code too, so only the script `watcher_with_a_viewer_is_late_in_a_surge` shows the lateness.
 The first test's first draft allowed 30 ms between an event's read and its arrival, and one event of 22 came about 150 ms after its turn. Why that read took so long was not traced. The test allows 200 ms, and the cuts trail by over 600.

@@ -61,6 +61,10 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [old-short-texts](old-short-texts.md) | the failed attempt at erasing old short texts in place |
 | [imports-drop-nothing](imports-drop-nothing.md) | what waits in a pipe, and one validator for `--check` |
 | [lost-deletes-in-exports](lost-deletes-in-exports.md) | an export marks an erased line, and writes no early delete |
+| [a-sick-preferred-leader](a-sick-preferred-leader.md) | a preferred member gets the lead back only after a rest that doubles |
+| [lapsing-receipts](lapsing-receipts.md) | a restart proof lapses, so that a replacement can outlast it; why a snapshot with memory cannot be noticed |
+| [bounded-calls-to-the-log](bounded-calls-to-the-log.md) | every call does bounded work, and a repeated one joins the one that runs |
+| [guessable-texts](guessable-texts.md) | why an erased text with few values can be guessed |
 
 ## Control
 
@@ -131,6 +135,8 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [list-overflow](list-overflow.md) | a full list store overflows onto its disk |
 | [keyed-views](keyed-views.md) | views are keyed with a secret, and rebuilt while they serve |
 | [old-totals-and-old-tops](old-totals-and-old-tops.md) | old copies are replayed when they are opened, and old chains reload |
+| [checked-overflow](checked-overflow.md) | every byte that is read back from the overflow is checked |
+| [one-owner-of-a-row-nodes-disk](one-owner-of-a-row-nodes-disk.md) | disk goes to the log first, and then to the copies that answer reads |
 
 ## Reads and the network
 
@@ -183,6 +189,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [home-eras](home-eras.md) | a session names the eras of its positions' homes |
 | [loss-reports](loss-reports.md) | the 409 itself goes to the batcher |
 | [refresh-clocks](refresh-clocks.md) | doubt between clocks counts as time behind |
+| [watchers-as-reads](watchers-as-reads.md) | a watcher is a series of its session's reads |
 
 ## Checking and measuring
 

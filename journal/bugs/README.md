@@ -24,6 +24,7 @@ Scripts: `faults/archive`.
 - [The archive took a whole object for the range that it had asked for](archive-trusts-ignored-range.md)
 - [The archive's gauge stayed 0 while uploads failed](archive-down-blind-to-failed-uploads.md)
 - [The mirror stood still while the archive was down](mirror-stands-still-while-the-archive-is-down.md)
+- [The survivor stopped archiving after `abandon`](survivor-stops-archiving-after-abandon.md)
 - [Uploads had no checksum](archive-put-has-no-checksum.md)
 
 ## Clients
@@ -39,14 +40,22 @@ Scripts: `faults/clients`.
 - [A batcher's chains piled up](batchers-chains-pile-up.md)
 - [A batcher's token lacked the user's write in the other data center](batcher-token-forgets-the-users-earlier-write.md)
 - [A batcher's tokens told every user of another's loss](batcher-tokens-stay-spoiled.md)
+- [A closed watcher went on for a minute in an outage](closed-watcher-goes-on.md)
 - [A failover tried a silent gateway twice](failover-tries-a-silent-gateway-twice.md)
 - [A friend's 409 hid a batcher's loss from another user](friends-409-hides-a-batchers-loss.md)
 - [A Java batcher took hours to close in a silent outage](batcher-takes-hours-to-close.md)
+- [A job heard of a post that it could not read](job-cannot-read-what-it-heard-of.md)
 - [A note from another process hid a deeper loss](note-from-another-process-hides-a-deeper-loss.md)
 - [A rolling restart sent clients to the other data center](rolling-restart-sends-clients-abroad.md)
+- [A session forgot what its watcher saw, and a watcher never got past a lost session](session-forgets-what-its-watcher-saw.md)
 - [A silent archive holds a batcher's fresh events for 4 s at each old event](silent-archive-holds-a-batchers-fresh-events.md)
+- [A slow watcher fell ever further behind](slow-watcher-falls-behind.md)
+- [A stream that began at `now` skipped events when its first call was repeated](stream-from-now-skips-events.md)
+- [A watcher gave less than its session had read](watcher-gives-less-than-its-session-has-read.md)
+- [A watcher stayed abroad after its own gateways had returned](watcher-stays-abroad.md)
 - [After `abandon`, a batcher's user got 409 after every write](batcher-409-after-abandon.md)
 - [Four slips in the Java client](slips-in-the-java-client.md)
+- [In an upgrade, one comment failed a batcher's other events](early-comment-fails-a-batch.md)
 - [One old event stopped a batcher while the archive was down](one-old-event-stops-a-batcher.md)
 - [One oversized event failed a batcher's other events](oversized-event-fails-a-batchers-other-events.md)
 - [One session's 503 sent all of a Java client's users abroad](one-session-moves-everyone-abroad.md)
@@ -56,6 +65,7 @@ Scripts: `faults/clients`.
 - [The clients counted new events as duplicates](clients-count-new-events-as-duplicates.md)
 - [The generated Java client could not send a command](generated-java-client-cannot-steer.md)
 - [The Java client forgot a write, or hung, on the common pool](java-client-depends-on-the-common-pool.md)
+- [The search example missed takedowns and their end](search-index-misses-takedowns.md)
 - [With the archive down, one old event sent a batcher's other users abroad](one-old-event-sends-a-batchers-other-users-abroad.md)
 
 ## Erasure
@@ -84,6 +94,7 @@ Scripts: `faults/erasure`.
 - [Nothing was erased once the list nodes were stopped](nothing-is-erased-once-list-nodes-are-stopped.md)
 - [`purge --wait` hung without a reason when a row node could not write](purge-wait-hangs-on-a-row-disk-that-fails-writes.md)
 - [`purge --wait` waited for ever, and named no reason](purge-wait-hangs-without-a-reason.md)
+- [The count of a large account's erasures always got 503](erasures-of-a-large-account-get-503.md)
 - [The count of a user's waiting texts missed edits](erasures-miss-edits.md)
 - [The orders of erasure were lost with a replica's folder](erasure-orders-are-lost-with-a-replica.md)
 - [Two answers of S3-compatible services were misread](s3-answers-that-were-misread.md)
@@ -103,13 +114,16 @@ Scripts: `faults/importing`.
 - [A plain export after a cut in gzip data saved a garbled event](plain-export-after-a-gzip-cut-saves-a-garbled-event.md)
 - [A proxy's 408 was final, and its 429 shrank an import's requests](a-proxys-408-and-429-are-misread.md)
 - [A Redis failover made the copy skip rows](redis-failover-makes-the-copy-skip-rows.md)
+- [A signal to `import` dropped the lines in its pipe](signal-to-import-drops-lines.md)
 - [A torn gzip piece before the next one saves a garbled event](torn-gzip-piece-saves-a-garbled-event.md)
+- [An export could mix two histories](export-mixes-two-histories.md)
 - [An import counted its own events as duplicates after a request shrank](import-counts-its-own-events-as-duplicates-after-a-shrink.md)
 - [An import of old events never ended on a healthy bucket, and got others refused](import-of-old-events-fails-on-a-healthy-bucket.md)
 - [An import over a thin link gave up every request](import-over-a-thin-link-saves-nothing.md)
 - [An import sent erased lines before the rivals](import-sends-erased-lines-before-rivals.md)
 - [An import sent garbled events from a damaged gzip file](import-saves-garbled-events-of-a-damaged-gzip.md)
 - [`export --since` repeated events after a joined file](since-a-joined-backup-repeats-events.md)
+- [`export` overwrote an earlier backup without a word](export-overwrites-a-backup.md)
 - [`export` took a proxy's JSON notice for a backup](export-takes-a-proxys-json-for-a-backup.md)
 - [Following the guide during live writes counted likes twice, and undid unfollows](a-live-import-counts-likes-twice.md)
 - [`import --check --since` accepted pieces from before that position](check-since-accepts-earlier-pieces.md)
@@ -160,6 +174,7 @@ Scripts: `faults/move`.
 - [A list node that restarted in a partial move lost the way back](replaced-list-node-in-a-canary-loses-the-way-back.md)
 - [A long build that was not paced looked hung](unpaced-build-looks-hung.md)
 - [A move slows acknowledgements](move-slows-acknowledgements.md)
+- [A move's third copy filled the log's disk](third-copy-fills-the-logs-disk.md)
 - [A raised limit was ignored for a minute](raised-limit-is-ignored.md)
 - [A relay that was cut off from the log stalled the whole move](cut-off-relay-stalls-the-move.md)
 - [A restart loses what a backfill has fetched](restart-forgets-backfill-fetch.md)
@@ -167,17 +182,23 @@ Scripts: `faults/move`.
 - [A rollback filled the log's disk](rollback-fills-the-logs-disk.md)
 - [A rollback to a node that had missed the upgrade stopped all reads](rollback-to-a-node-that-missed-the-upgrade.md)
 - [A rollback waited for ever for row digests that hung](rollback-waits-for-hung-row-digests.md)
+- [A row node that kept stalling made the move three to four times as long](stalling-third-row-node-holds-the-move-up.md)
 - [A run that was guessed to be small filled the heap](canary-move-ends-row-nodes.md)
 - [A start just after a rollback showed no backfill](start-after-a-rollback-skips-its-backfill-state.md)
 - [After a pause in a backfill, copies with wrong totals cut over](resumed-backfill-cuts-over-with-wrong-totals.md)
+- [After a rebalance, a dead row node stopped the move for good](rebalance-keeps-the-third-copy-from-replacing-a-dead-one.md)
 - [An abandoned command took effect after a later one](paused-gateway-replays-old-start.md)
 - [An outage that had ended failed reads at a rollback](old-outage-fails-reads-at-rollback.md)
 - [Builds that had begun did not give way to the shards of a lost list node](running-builds-do-not-give-way.md)
 - [Copies that stood by stalled those that served](held-copies-stall-moved-shards.md)
 - [`finish` forgot that the operator had accepted a slow row store](finish-forgets-accepted-latency.md)
 - [`migrate limit` prolonged the outage of a lost list copy](limit-prolongs-a-lost-list-copys-outage.md)
+- [One cut-off gateway sent every shard back](one-cut-off-gateway-undoes-the-cutover.md)
+- [One rolled-back shard held up every other cutover](rolled-back-shard-holds-up-every-other-cutover.md)
+- [Relays ran the row nodes out of heap](relays-run-row-nodes-out-of-heap.md)
 - [The first second of a move slows pages](first-second-of-a-move-slows-pages.md)
 - [The live page misstated an outage, a pause and what its buttons do](live-page-misstates.md)
+- [The move stood still at a restored spammer's posts](move-stands-still-at-a-restored-spammers-posts.md)
 - [The move waited for ever for a list copy that could not fit](move-waits-for-a-list-copy-that-cannot-fit.md)
 - [The operator's limit slowed the merges of shards that served](limit-starves-serving-shards.md)
 - [The plan underrated the row disk many times over](plan-underrates-the-row-disk.md)
@@ -192,6 +213,7 @@ Scripts: `faults/old_disks`.
 - [A hot set showed an abandoned history after the log's newest disks were back](hot-set-shows-an-abandoned-history.md)
 - [A list node kept an abandoned history](list-store-keeps-a-forked-history-when-the-newest-disks-return.md)
 - [A newest disk that had fallen behind kept the other two out](lagging-newest-disk-first-keeps-the-side-down.md)
+- [A node that returned from another computer formed a second majority](node-returns-from-another-computer.md)
 - [A side showed its old history after the log's newest disks were back](changed-log-shows-the-old-history.md)
 - [A side stayed stopped after its newest disks were back](side-stays-stopped-after-its-newest-disks-return.md)
 - [A stopped side that restarted confirmed the other's old disks](stopped-side-that-restarts-confirms-old-disks.md)
@@ -200,6 +222,7 @@ Scripts: `faults/old_disks`.
 - [An empty peer vouched for old disks](empty-peer-vouches-for-old-disks.md)
 - [An old disk that never joined the stopped group lets a lagging newest one in](late-old-disk-lets-a-lagging-newest-one-in.md)
 - [Copies of different times still hid a session's loss](copies-of-different-times-still-hide-a-loss.md)
+- [Memory that was put back passed the restart proof](restored-memory-passes-the-restart-proof.md)
 - [Newest disks that were put back in turn erased a saved event](newest-disks-put-back-in-turn-lose-a-saved-event.md)
 - [Old disks that restarted together took in a newest one](old-disks-that-restart-take-in-a-newest-one.md)
 - [Old log disks answer readers while the newest come back](old-log-disks-answer-while-the-newest-come-back.md)
@@ -262,6 +285,7 @@ Scripts: `faults/overload`.
 - [Callers that failed over were taken for a surge (partly fixed)](failover-is-taken-for-a-surge.md)
 - [Callers that returned after a long partition were held](callers-that-return-after-a-long-partition-are-held.md)
 - [Eight gzip writes ended a gateway with several cores](gzip-writes-end-a-gateway-with-several-cores.md)
+- [Follows of accounts that were taken down stopped all reads](follows-of-taken-down-accounts-stop-all-reads.md)
 - [Heavy live writes in a partition fail the other side's reads (partly fixed)](heavy-live-writes-in-a-partition-fail-reads-abroad.md)
 - [In a catch-up, a starved node got the most cuts (partly fixed)](starved-node-gets-the-most-cuts.md)
 - [In a partition, a surge of small batches shut out a steady caller](surge-shuts-out-a-steady-caller.md)
@@ -298,11 +322,11 @@ Scripts: `faults/proxies`.
 
 Scripts: `faults/reads`.
 
-- [A watcher's events lacked its viewer's new writes](watched-counters-lack-own-writes.md)
 - [A busy feed's refreshes missed the posts that `abandon` showed](busy-chain-misses-the-posts-that-abandon-shows.md)
 - [A chain of refreshes missed the posts that a refill brought back](refresh-misses-a-post-across-abandon.md)
 - [A chosen id hid another post from a refresh](chosen-id-hides-a-post-from-a-refresh.md)
 - [A cursor that held a joined session got 400](cursor-with-a-joined-session-gets-400.md)
+- [A dead shard ended the watchers of all other shards](dead-shard-ends-other-watchers.md)
 - [A frozen gateway held the read of a deleted post](frozen-gateway-holds-the-read-of-a-deleted-post.md)
 - [A gateway that started after a partition did not know of it](restarted-gateway-forgets-time-behind.md)
 - [A gateway that started in a catch-up refused reads](gateway-started-in-a-catch-up-refuses-reads.md)
@@ -314,8 +338,12 @@ Scripts: `faults/reads`.
 - [A refresh skipped a post for good after an unfollow](refresh-skips-a-post-after-an-unfollow.md)
 - [A restarted control node kept a gateway at 503](restarted-control-node-keeps-a-gateway-at-503.md)
 - [A survivor's own outage counted toward a refresh's two minutes](survivors-outage-counts-toward-a-refresh.md)
+- [A watcher's event lacked its viewer's saved write, or came late](watchers-event-lacks-own-write.md)
+- [A watcher's events lacked its viewer's new writes](watched-counters-lack-own-writes.md)
 - [An empty page was sent with no body](empty-page-has-no-body.md)
 - [Did the late answers after a partition say that they were behind?](late-answers-after-a-partition.md)
+- [Fast clocks made a refresh skip posts if the app told no time](fast-clocks-skip-posts-of-an-app-that-tells-no-time.md)
+- [Marks of deleted posts crowded out those of hidden ones](marks-of-deleted-posts-crowd-out-hidden-ones.md)
 - [Marks of vanished posts made a quiet feed's refreshes repeat](vanished-posts-make-refreshes-repeat.md)
 - [One wrong clock hid how far behind a side was](one-wrong-clock-hides-how-far-behind.md)
 - [Reads in a new cluster's first seconds took over a second](first-reads-of-a-cluster-are-slow.md)
@@ -352,6 +380,7 @@ Scripts: `faults/refill`.
 - [A survivor gave way in a cluster that had once had a lone refill](once-lone-survivor-gives-way.md)
 - [`abandon` shows later events without earlier ones](abandon-shows-events-past-a-gap.md)
 - [`abandon` was undone by a refill, and refused in a join](abandon-beside-a-refill-or-join.md)
+- [After a power cut, a refill dropped an acknowledged event](refill-drops-an-acknowledged-rival-after-a-power-cut.md)
 - [After a refill, the survivor showed events in a new order](refill-reorders-actors-abroad.md)
 - [After `abandon`, mirrored events were never shown or exported](abandon-hides-mirrored-events.md)
 - [An abandoned side that refilled itself stopped the survivor](lone-refill-outranks-the-survivor.md)
@@ -360,11 +389,11 @@ Scripts: `faults/refill`.
 - [`refill --alone` served an empty side](resumed-lone-refill-serves-an-empty-side.md)
 - [`refill --from-stopped` never ended](refill-from-stopped-never-ends.md)
 - [`refill --from-stopped` waited for late restarts, and ended too soon](refill-from-stopped-waits-for-late-restarts.md)
-- [`refill` started a local cluster's gateways and stores twice](refill-starts-gateways-and-stores-twice.md)
 - [`refill` claimed old logs that older nodes never read](refill-claims-old-logs-that-older-nodes-never-read.md)
 - [`refill` in a copied folder acted on the original](refill-of-a-copied-folder-acts-on-the-original.md)
 - [`refill` refused a disk that turned up later](refill-refuses-a-disk-that-turns-up-later.md)
 - [`refill` refused a side that had lost two log disks](refill-refuses-a-side-that-lost-two-log-disks.md)
+- [`refill` started a local cluster's gateways and stores twice](refill-starts-gateways-and-stores-twice.md)
 - [The old machines of a replaced data center went on acknowledging](replaced-data-center-goes-on-acknowledging.md)
 - [Two sides that had each refilled themselves both served for good](two-lone-refills-both-serve.md)
 
@@ -372,18 +401,19 @@ Scripts: `faults/refill`.
 
 Scripts: `faults/replicas`.
 
-- [A stall that all nodes shared set off hand-overs](a-shared-stall-sets-off-hand-overs.md)
 - [A bad sector across the commit point was never mended](bad-sector-across-the-commit-point-is-never-mended.md)
 - [A bad sector in a Raft log's newest file ended the node](bad-sector-in-the-newest-log-file.md)
 - [A brief read error at a start kept a side down](brief-read-error-at-a-start-keeps-a-side-down.md)
-- [A hand-over refused writes](hand-over-refuses-writes.md)
 - [A clean stop left no receipt that could be used](clean-stop-leaves-no-receipt.md)
 - [A damaged last entry was never repaired](damaged-last-entry-is-never-repaired.md)
 - [A disk that hung kept a node from hearing that seats had moved](hung-disk-hides-the-moves-of-seats.md)
+- [A failed sync cost a leader its restart proof](failed-sync-costs-the-restart-proof.md)
 - [A follower of control forwarded all polls for a minute](follower-forwards-all-polls.md)
 - [A follower that fell behind stayed out until the load ended](slow-follower-stays-out-of-raft.md)
+- [A full /dev/shm cost the restart proof for good](full-shm-costs-the-restart-proof.md)
 - [A full log node that wins elections keeps the lead for up to 30 s](flawed-leader-waits-out-its-patience.md)
 - [A full log node took the lead back, and failed writes](full-log-node-takes-the-lead-back-and-fails-writes.md)
+- [A hand-over refused writes](hand-over-refuses-writes.md)
 - [A lone member kept the mark of a stop that had ended](lone-member-keeps-the-mark-of-a-stop.md)
 - [A machine that was replaced before the upgrade ousted its successor](stale-file-ousts-a-node-replaced-before-the-upgrade.md)
 - [A post directory's rebuild idled whenever its store was behind](post-directory-rebuild-idles.md)
@@ -392,7 +422,10 @@ Scripts: `faults/replicas`.
 - [A replaced machine formed a second majority](replaced-machine-forms-a-second-majority.md)
 - [A replaced machine's old admissions oust its successor](old-admissions-oust-a-new-machine.md)
 - [A replacement never joined past its leader's bad sector](replacement-never-joins-past-leaders-bad-sector.md)
+- [A stall that all nodes shared set off hand-overs](a-shared-stall-sets-off-hand-overs.md)
+- [A starved control node kept getting the lead back](starved-control-leader-keeps-getting-the-lead-back.md)
 - [A store that did not answer passed a starting log's check](silent-store-passes-a-logs-check.md)
+- [A write that had timed out blamed a change of leader](timed-out-write-blames-a-change-of-leader.md)
 - [An emptied log node ran out of memory while it copied a long history](emptied-log-node-runs-out-of-memory.md)
 - [An old receipt let a replica forget a saved event](old-receipt-lets-a-replica-forget-a-saved-event.md)
 - [An older cluster file let a replaced machine vote, and revived a token](stale-file-lets-a-replaced-machine-vote.md)
@@ -403,11 +436,13 @@ Scripts: `faults/replicas`.
 - [No leader was elected beside one slow disk](no-leader-is-elected-beside-a-slow-disk.md)
 - [No leader was elected while all syncs were slow](no-leader-is-elected-while-syncs-are-slow.md)
 - [One death while a log seat moved stopped a data center](one-death-while-a-seat-moves-stops-a-side.md)
+- [One slow control disk began a new term every 5 s](slow-control-disk-begins-a-term-every-5-s.md)
 - [One unreadable file of old identities stopped a data center](one-bad-sector-in-old-identities-stops-a-data-center.md)
 - [Raft cut off entries without keeping them](raft-cuts-off-entries-without-keeping-them.md)
 - [Replicas that restarted together threw sound post directories away](restart-discards-post-directory.md)
 - [Slow reads on one log disk stopped fresh writes](slow-reads-on-one-log-disk-stop-fresh-writes.md)
 - [The first start's marker hid two lost logs](old-marker-lets-a-group-go-on-without-two-logs.md)
+- [The restart proof lapsed under a node that was running](proof-lapses-under-a-running-node.md)
 
 ## A second move
 
@@ -419,6 +454,7 @@ Scripts: `faults/reshard`.
 - [A resharded cluster's file started a cluster that could not serve](resharded-file-starts-a-cluster-that-cannot-serve.md)
 - [A rollback served a rebuilt source uncompared](rollback-serves-a-rebuilt-source-uncompared.md)
 - [A second move cut over although a gateway could not read from its target](second-cutover-leaves-a-gateway-behind.md)
+- [A second move never ended if the first move's third copy had been late](reshard-never-ends-after-a-late-third-copy.md)
 - [A survivor could not reshard](survivor-cannot-reshard.md)
 - [An added row node went to the other side's row store](added-row-node-goes-to-the-other-sides-row-store.md)
 - [Four likes gave a false mismatch after a reshard](digests-depend-on-the-sharding.md)
@@ -436,6 +472,7 @@ Scripts: `faults/reshard`.
 Scripts: `faults/security`.
 
 - [A gateway with an empty disk obeyed a removed token for a moment](removed-token-works-on-an-empty-disk.md)
+- [A removed token went on exporting](removed-token-goes-on-exporting.md)
 - [A token that was removed by a hand edit came back](token-removed-by-hand-returns.md)
 - [An ended intermediate passed if it was also in the authority](ended-intermediate-in-the-authority-is-taken.md)
 - [An intermediate certificate ended with no warning](ended-intermediate-goes-unnoticed.md)
@@ -459,6 +496,7 @@ Scripts: `faults/sessions`.
 - [A paused gateway of the old release refused sessions](paused-old-gateway-refuses-sessions.md)
 - [A session missed a write that was confirmed as a duplicate](session-misses-write-confirmed-as-duplicate.md)
 - [A side that lost nothing gives its readers 409](quiet-side-put-back-gives-a-needless-409.md)
+- [A standard EventSource's counters could fall](last-event-id-is-ignored.md)
 - [A write that was resent to the other side erased its session's stamp](resent-write-unstamps-a-session.md)
 - [After a lone refill, a session waited for a side of which it needed nothing](session-of-a-lone-refill-waits-for-the-other-side.md)
 - [After a restore with other partitions, a session got 400 and not 409](session-gets-400-after-a-restore-with-other-partitions.md)
@@ -472,14 +510,18 @@ Scripts: `faults/sessions`.
 
 Scripts: `faults/stores`.
 
+- [A brief disk fault ended a list node's overflow for good](brief-disk-fault-ends-the-overflow.md)
 - [A brief read error erased sound post directories](brief-read-error-erases-post-directories.md)
 - [A brief read error erased sound row copies](brief-read-error-erases-row-copies.md)
 - [A catch-up counted the list store's room twice](catch-up-counts-list-room-twice.md)
+- [A cursor made a sound copy look damaged](a-cursor-makes-a-sound-copy-look-damaged.md)
+- [A damaged byte in the list store's overflow was served](damaged-overflow-gives-wrong-answers.md)
 - [A damaged copy on a disk that refused deletes ended its node](undeletable-copy-ends-its-node.md)
 - [A digest held all its references on the heap](digest-holds-every-reference.md)
 - [A drain freed a sound copy before the new one was built](drain-frees-a-sound-copy-first.md)
 - [A list node could end while it was short of pages](copy-held-back-after-it-was-chosen.md)
 - [A list node could not rebuild one large shard](list-node-cannot-rebuild.md)
+- [A list node never returned after an import of blocks](list-node-never-returns-after-an-import-of-blocks.md)
 - [A list node that was giving memory back reported twice for one cut](settling-list-node-reports-twice.md)
 - [A reader that raced a delete could get a shortened file](reader-that-races-a-delete-gets-a-shortened-file.md)
 - [A rebalance ends early after a change of leader](rebalance-wait-ends-early-after-a-change-of-leader.md)
@@ -493,7 +535,6 @@ Scripts: `faults/stores`.
 - [A saved fetch kept a shard's changes under a later range](saved-fetch-keeps-a-shard-past-its-range.md)
 - [A store that stands still gets all writes refused](store-that-stands-still-refuses-all-writes.md)
 - [A survey for garbage erased sound row copies](survey-erases-sound-row-copies.md)
-- [A cursor made a sound copy look damaged](a-cursor-makes-a-sound-copy-look-damaged.md)
 - [An import of popular authors' posts filled a list node that had held it](weighted-import-fills-a-list-node.md)
 - [An unfollow frees nothing in a full list store](unfollow-frees-nothing-in-a-full-list-store.md)
 - [Deletes stall a full list store](deletes-stall-a-full-list-store.md)
@@ -505,8 +546,11 @@ Scripts: `faults/stores`.
 - [One bad sector kept a row node from starting](bad-sector-stops-row-node.md)
 - [One user's followers were held whole on the heap](star-followers-end-list-node.md)
 - [One user's likes shut the list of another post's likers](other-posts-likers-shut-a-list.md)
+- [One write of hides of long posts emptied serving list copies](takedown-of-long-posts-empties-list-copies.md)
 - [Other places that might outgrow a store node's heap](other-sizes-by-estimate.md)
 - [Reads got 503 in the catch-up after both sides had filled while parted](partition-overfills-list-store.md)
+- [Row nodes with many shards took minutes to return after a crash](row-nodes-with-many-shards-take-minutes-to-return.md)
+- [Sharing out a row node's cache was quadratic](short-cache-keeps-an-idle-row-node-busy.md)
 - [Siblings lent copies that held no event](siblings-lend-empty-copies.md)
 - [The disk probe passed on the page cache](disk-probe-passes-on-the-page-cache.md)
 - [The smallest list node ran out of heap at every start](smallest-list-node-ends.md)
@@ -515,6 +559,7 @@ Scripts: `faults/stores`.
 
 Scripts: `faults/verification`.
 
+- [A copy that lacked a block's mark passed verification](copy-without-a-blocks-mark-passes-verification.md)
 - [A copy that went wrong after its verification still cut over](copy-goes-wrong-before-its-cutover.md)
 - [A dead list node kept a failed shard down](dead-list-node-keeps-a-failed-shard-down.md)
 - [A list copy that failed its verification barred its sound spare too](barred-list-copy-bars-its-sound-spare.md)
@@ -527,6 +572,7 @@ Scripts: `faults/verification`.
 - [A wrong list copy served on, although row copies had shown it wrong or could have](wrong-list-copy-serves-on.md)
 - [After a change of leader, a repeated rollback let a wrong list copy serve](new-leader-lets-a-wrong-list-copy-serve.md)
 - [After a mismatch, `start` let wrong row copies take over](start-after-a-mismatch-lets-wrong-rows-take-over.md)
+- [No verification ended once a followed spammer was taken down](verification-stands-still-at-a-followed-spammer.md)
 - [`resume --wait` waited for the dead witnesses of a rollback](resume-waits-for-dead-witnesses.md)
 - [Row copies that all went wrong served on beside a right list copy](wrong-rows-serve-on-beside-a-right-list-copy.md)
 - [Row copies that were all wrong in one way took over from a lost list copy](rows-take-over-without-a-witness.md)

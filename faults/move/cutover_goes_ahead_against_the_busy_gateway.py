@@ -1,6 +1,6 @@
 """The trial and the brake go by a gateway with a trickle of reads, and leave out the one that has nearly all of them.
 
-Promises: P72, "Under traffic, shards cut over only once two thirds of the row copies have been quick"; the brief, "Only a shard in the middle of its
+Promises: "Under traffic, shards cut over only once two thirds of the row copies have been quick", and "Only a shard in the middle of its
 cutover may delay reads, for at most 1 second".
 Trigger: g1 has nine tenths of the reads, and reaches the list node but no row node, as behind a firewall that was not opened for the new machines.
 Right: its pages go on, since the cutover waits or is undone. With `control`, the quiet gateway g2 gets no reads at all.

@@ -1,4 +1,4 @@
-"""One of two list nodes hangs while 6,000 watchers are open. Their reads are all repeated singly and at once.
+"""One of two list nodes hangs while 6,000 watchers are open. The other node's watchers end too, and its pages fail.
 
 Promise (docs/guarantees.md): a list node costs the reads of its own shards. docs/streams.md: a watcher ends when a read would get 503.
 Right: reads and watchers of the other node's shards go on. Control: the same fault with 40 watchers.

@@ -28,7 +28,7 @@ Every message before the read is the same in both. So only a second, separate co
 | All shards at once | The load of a move's verification, once a day at an hour that nobody chose |
 | **A recorded turn** | Taken. A record has the next shard and its time, and turns are a day divided by the shards apart. It costs one small record for each turn |
 
-A shard that cannot be compared misses its turn, since a verification that waits would hold up `finish` and a rebalance. Its missing copies raise an alert of their own. A turn also switches the throttle back on, as `start --no-throttle` was meant for the backfill.
+A shard that cannot be compared in its turn begins no verification, since one that waits would hold up `finish` and a rebalance. It [makes the turn up](bugs/shard-misses-its-daily-verification.md) later. Its missing copies raise an alert of their own. A turn also switches the throttle back on, as `start --no-throttle` was meant for the backfill.
 While a second move has both stores, one shard's verification is every shard's, so only the first turn of the day is taken. The cost is that of one `migrate verify` a day. It was not timed under load.
 
 **Test.** `DailyVerificationTest` and `SecondMoveTest`. In the simulation's storms, control's clocks jump by a day.

@@ -33,7 +33,8 @@ public record Checkpoint(
     @LeftOutIfNull @Nullable StoredViews viewsAbroad,
     @LeftOutIfNull @Nullable List<Long> viewKeys,
     @LeftOutIfNull @Nullable List<Long> viewKeysAbroad,
-    @LeftOutIfNull @Nullable VerifyTurn verifyTurn) {
+    @LeftOutIfNull VerifyTurn.@Nullable Stored verifyTurn,
+    @LeftOutIfNull @Nullable List<Integer> missedTurns) {
 
   /** The optional views that are enabled, and the record that last changed one. */
   public record Views(long version, StoredViews states) {}
@@ -54,9 +55,9 @@ public record Checkpoint(
   /**
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
    * 0.5.0 before the eras, 0.7.0 before the sound cuts, 0.8.0 before the second move, 0.9.0 before
-   * the growing shards, and 0.9.3 before the views' keys.
+   * the growing shards, 0.9.3 before the views' keys, and 0.12.0 before the missed turns.
    */
-  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(14);
+  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(15);
 
   public static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -73,6 +74,7 @@ public record Checkpoint(
         null,
         null,
         1,
+        null,
         null,
         null,
         null,

@@ -17,6 +17,8 @@ import feedshift.core.api.ControlApi.ShardStatus;
 import feedshift.core.config.Dc;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy can go wrong after any verification, so each shard is verified again once a day. */
 class DailyVerificationTest {
@@ -67,7 +69,7 @@ class DailyVerificationTest {
   }
 
   @Test
-  void aShardThatCannotBeComparedLosesItsTurnAndHoldsUpNoOther() {
+  void aShardThatCannotBeComparedHoldsUpNoOther() {
     bench.command(Action.START);
     bench.runUntil(ShardState.MOVED);
     List<Long> before = verifiedCuts();
@@ -79,6 +81,39 @@ class DailyVerificationTest {
     bench.run(1000);
     passATurn();
     assertThat(verifiedCuts().get(1)).isGreaterThan(before.get(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missedTurnsAreMadeUpOneAtATimeAlsoByANewLeader(boolean wasPaused) {
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    bench.command(wasPaused ? Action.PAUSE : Action.CUTOVER);
+    if (!wasPaused) {
+      bench.runUntil(ShardState.MOVED);
+      bench.frozen.addAll(List.of(ROW_A, ROW_B));
+    }
+    bench.run(5000);
+    List<Long> before = verifiedCuts();
+    passATurn();
+    passATurn();
+    assertThat(verifiedCuts()).isEqualTo(before);
+    assertACheckpointKeepsTheTurn();
+
+    bench.controller = bench.newLeader();
+    bench.stores.values().forEach(store -> store.digestMillis = 300);
+    bench.frozen.clear();
+    if (wasPaused) {
+      bench.command(Action.RESUME);
+    }
+    bench.runUntil(() -> {
+      assertThat(bench.status().shards().stream().filter(ShardStatus::verifying))
+          .hasSizeLessThan(2);
+      return verifiedCuts().get(0) > before.get(0) && verifiedCuts().get(1) > before.get(1);
+    });
+    List<Long> after = verifiedCuts();
+    bench.run(5000);
+    assertThat(verifiedCuts()).isEqualTo(after);
   }
 
   @Test
@@ -97,6 +132,10 @@ class DailyVerificationTest {
   @Test
   void aCheckpointKeepsTheTurn() {
     passATurn();
+    assertACheckpointKeepsTheTurn();
+  }
+
+  private void assertACheckpointKeepsTheTurn() {
     Checkpoint read = Checkpoint.CODEC.decode(Checkpoint.CODEC.encode(bench.ledger.checkpoint(1)));
     assertThat(new ControlState(bench.layout, Dc.EAST, read).verifyTurn())
         .isNotNull()

@@ -18,7 +18,7 @@ A second copy doubles the memory, and `deploy` does not know how much data will 
 | Who decides | control, from the nodes' reports | Not built. It needs a record for each change, and memory can fill faster than a report and a plan travel |
 | | **the node** | Chosen. The plan only offers the spare. Control leaves a spare out of every set of copies unless its node reports it, so the move's state machine has no rule for it |
 | When memory is short | treat the spare like the list copy of a moved shard | Not enough. Such a copy is replayed again every two minutes for ever, raises alerts, and holds up a rollback |
-| | **drop it at 90% of the room, and build one only if the node stays under 75%** | Chosen. The size is guessed from the node's own shards, and from the spare's size when it was dropped |
+| | **drop it at 90% of the room, and build one only if the node stays under 75%** | Chosen. The size is guessed from the node's own shards, and from the spare's size when it was dropped. Since 0.13.0 [both limits are 90%](bugs/restarted-list-node-lacks-a-spare.md), and [a spare that answers alone stays longer](bugs/last-list-copy-is-dropped-as-a-spare.md) |
 | Where | a ring of all nodes | Not built. With four nodes in three zones, the last and the first share a zone |
 | | by the zones' names | Not built. Naming a zone later would move copies |
 | | **pairs of neighbours in the file** | Chosen. Both hold the same shards, so a gather for either's shards is one call |

@@ -131,6 +131,66 @@ class SpareListCopiesTest {
     operator.reach("rollback", "idle");
   }
 
+  @Test
+  void aSpareThatAnswersAloneStaysUntilItsPartnerIsBack() {
+    post(700);
+    watchPages();
+    cluster.kill(lists[1]);
+    post(800);
+    assertThat(liveListCopies()).isEqualTo(shape.shards());
+
+    cluster.start(lists[1]);
+    cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(liveListCopies()).isLessThan(2L * shape.shards());
+  }
+
+  @Test
+  void evenThatSpareGoesBeforeItCouldCauseARefusal() {
+    post(700);
+    cluster.kill(lists[1]);
+    while (liveListCopies() >= shape.shards()) {
+      assertThat(posts).isLessThan(3000);
+      List<String> reviews = App.each(posts, 10, id -> app.review(1 + id % AUTHORS, id, TEXT));
+      assertThat(app.once(EAST, App.write(reviews)).status()).isEqualTo(200);
+      posts += 10;
+      world.runFor(Duration.ofMillis(100));
+    }
+    assertThat(posts).isGreaterThan(1700);
+    assertThat(shards()).noneMatch(shard -> shard.path("detail").asString().contains("is short"));
+  }
+
+  @Test
+  void aRestartedNodeBuildsAllTheSparesThatItHeld() {
+    post(800);
+    assertThat(liveListCopies()).isEqualTo(2L * shape.shards());
+    assertThat(listStore().path("fullness").asDouble()).isGreaterThan(0.39);
+    cluster.kill(lists[1]);
+    cluster.start(lists[1]);
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(liveListCopies()).isEqualTo(2L * shape.shards());
+  }
+
+  @Test
+  void sparesThatOnlyControlsFileAsksForAreReadAndGiveWay() {
+    cluster.startFromNowOnWith(cluster.layout.config().withListCopies(1));
+    for (Role role : List.of(Role.GATEWAY, Role.LIST)) {
+      cluster.kill(cluster.nodes(EAST, role));
+      cluster.start(cluster.nodes(EAST, role));
+    }
+    cluster.awaitReady(Duration.ofSeconds(30));
+    post(AUTHORS);
+    watchPages();
+    cluster.kill(lists[1]);
+    world.runFor(Duration.ofSeconds(3));
+    cluster.start(lists[1]);
+    cluster.awaitReady(Duration.ofSeconds(30));
+    watches.forEach(Runnable::run);
+    post(1600);
+    assertThat(world.disk(lists[0]).namelessFiles()).isEmpty();
+    assertThat(liveListCopies()).isEqualTo(shape.shards());
+  }
+
   private void watchPages() {
     world.runFor(Duration.ofSeconds(3));
     for (long author = 1; author <= 12; author++) {

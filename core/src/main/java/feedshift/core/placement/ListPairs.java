@@ -28,9 +28,11 @@ public final class ListPairs {
 
   /** The node for a shard's spare copy, or {@link #NOBODY}. A shard with two copies needs none. */
   public static int spareNode(Layout layout, Dc dc, int shard) {
-    if (!layout.hasSpareListCopies()) {
-      return NOBODY;
-    }
+    return layout.hasSpareListCopies() ? partnerNode(layout, dc, shard) : NOBODY;
+  }
+
+  /** The same whatever this node's {@code list_copies} says, since control's may differ. */
+  public static int partnerNode(Layout layout, Dc dc, int shard) {
     int[] own = layout.listNodes(dc, shard);
     int[] nodes = layout.storeNodes(dc, Role.LIST, layout.sharding().kindOf(shard));
     return own.length != 1 || nodes.length < 2

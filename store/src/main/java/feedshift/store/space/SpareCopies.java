@@ -1,9 +1,11 @@
 package feedshift.store.space;
 
+import feedshift.core.api.ControlApi;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
 import feedshift.core.sizing.ListBudget;
+import feedshift.liststore.ListStore;
 import feedshift.store.copies.Copies;
 import feedshift.store.copies.ListStorage;
 import feedshift.store.copies.ShardReplica;
@@ -12,20 +14,20 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides which spare copies of its partner's shards a list node holds. Control's plan only offers
  * them. They take memory that nothing else needs, so a list store holds as much data with them as
- * without. See journal/spare-list-copies.md.
+ * without. While its partner is away, a spare answers reads, and may use the overflow too. See
+ * journal/spare-list-copies.md.
  */
 public final class SpareCopies {
   private static final Logger LOG = LoggerFactory.getLogger(SpareCopies.class);
-
-  /** A replay reads the whole log, so it is begun only for a copy that can then stay a while. */
-  private static final double MOST_FULLNESS_TO_BUILD = 0.75;
 
   /** A size can be misjudged, so the wait after a drop doubles each time, up to half an hour. */
   private static final long WAIT_NANOS = Duration.ofSeconds(30).toNanos();
@@ -53,6 +55,11 @@ public final class SpareCopies {
     droppedBytes = new long[sharding.count()];
   }
 
+  /** Takes what control has just said. */
+  public void follow(ControlApi.@Nullable Spares named) {
+    node.spares().follow(named);
+  }
+
   /** Those of the plan's shards that the node is to hold now. */
   public BitSet choose(BitSet planned) {
     BitSet own = new BitSet();
@@ -70,16 +77,22 @@ public final class SpareCopies {
 
   private void dropWhileShort() {
     long used = ListRoom.liveBytes(copies.ofNode());
-    double mostBytes = ListBudget.MOST_FULLNESS_WITH_SPARES * roomBytes;
     boolean isWaiting = isSomeCopyWaiting();
-    if (held.isEmpty() || (!isWaiting && used <= mostBytes)) {
+    if (held.isEmpty() || (!isWaiting && used <= mostBytes(0))) {
       return;
     }
-    retryAt = node.host().nanoTime() + (WAIT_NANOS << Math.min(drops++, MOST_DOUBLINGS));
-    List<Integer> largestFirst =
-        held.stream().boxed().sorted(Comparator.comparingLong(this::bytesOf).reversed()).toList();
-    for (int shard : largestFirst) {
-      if (isWaiting || used > mostBytes) {
+    List<Integer> inOrder =
+        held.stream()
+            .boxed()
+            .sorted(Comparator.comparing(this::answersAlone).thenComparingLong(it -> -bytesOf(it)))
+            .toList();
+    int before = held.cardinality();
+    for (int shard : inOrder) {
+      boolean mustGo =
+          answersAlone(shard)
+              ? used > mostBytes(overflowLimitBytes(shard)) || isServingCopyWaiting()
+              : used > mostBytes(0) || isWaiting;
+      if (mustGo) {
         LOG.warn("the spare copy of shard {} is dropped, since memory is short", shard);
         long bytes = bytesOf(shard);
         droppedBytes[shard] = bytes;
@@ -87,6 +100,29 @@ public final class SpareCopies {
         held.clear(shard);
       }
     }
+    if (held.cardinality() < before) {
+      retryAt = node.host().nanoTime() + (WAIT_NANOS << Math.min(drops++, MOST_DOUBLINGS));
+    }
+  }
+
+  /** Control counts no spare, so each must go before it could cause a refusal of writes. */
+  private double mostBytes(long overflowBytes) {
+    return ListBudget.MOST_FULLNESS_WITH_SPARES * roomBytes + overflowBytes;
+  }
+
+  private boolean answersAlone(int shard) {
+    return isLive(shard) && node.spares().isAlone(shard);
+  }
+
+  private long overflowLimitBytes(int shard) {
+    return ((ListStore) Objects.requireNonNull(copies.get(shard)).store)
+        .pages()
+        .overflowLimitBytes();
+  }
+
+  /** One that has been emptied may serve nothing, and then its wait is no reason to fail reads. */
+  private boolean isServingCopyWaiting() {
+    return copies.ofNode().anyMatch(copy -> copy.isLive && copy.failures > 0);
   }
 
   private void takeWhileThereIsRoom(BitSet planned, BitSet own) {
@@ -101,7 +137,7 @@ public final class SpareCopies {
             .sum();
     for (int shard : offered) {
       long bytes = expectedBytes(shard, own);
-      if (expected + bytes <= MOST_FULLNESS_TO_BUILD * roomBytes) {
+      if (expected + bytes <= mostBytes(0)) {
         expected += bytes;
         held.set(shard);
       }

@@ -14,7 +14,7 @@ A node could not know whether a spare was being read, so all were alike to it.
 
 ## Fix
 
-Control tells a list node which of its spares have no other live copy. Such a spare counts as a copy that serves, and may use the overflow. It goes only when that is full too, which is a tenth of the room before writes could be refused.
+Control tells a list node which of its spares have a partner that is silent, replays or stands still. Such a spare counts as a copy that serves, and may use the overflow. It goes only when that is full too, which is a tenth of the room before writes could be refused.
 Counting it toward the fullness instead would have let one dead node refuse all writes of both data centers.
 
 ## Cost

@@ -33,6 +33,9 @@ While a second move has both stores, one shard's verification is every shard's, 
 
 **Test.** `DailyVerificationTest` and `SecondMoveTest`. In the simulation's storms, control's clocks jump by a day.
 
+**A cutover on a verdict that is a minute old** is the same case, and was left as it is. That verdict was on live copies, so it covers their replay and catch-up. What they apply while other shards are built is no more checked than what they apply in the day after the cutover.
+Another round of digests would move the start of that day by a minute, and [lengthen the move](third-copy.md#all-shards-at-once-or-each-by-itself). A hold has no such bound, and is always followed by another verdict. `FinalChecksTest` has the hold, the minute, and a copy that goes wrong within it.
+
 ## A log partition without a majority must stop reads
 
 **Proof.** A write is acknowledged once two of three replicas have it. In one run, two replicas acknowledge a like and die before any other node hears of it. In the other, they die just before the like arrives.

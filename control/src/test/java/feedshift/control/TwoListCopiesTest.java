@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.ControlApi.Action;
 import feedshift.core.api.ControlApi.ShardState;
 import feedshift.core.config.Layout;
+import feedshift.simhost.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of two list nodes is away, or has a wrong copy. */
 class TwoListCopiesTest {
@@ -33,6 +35,21 @@ class TwoListCopiesTest {
     bench.frozen.clear();
 
     bench.runUntil(() -> !bench.store(AWAY).isWrong(shard));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
+  void aCopyThatReturnsBesideAComparedOneAnswersOnlyAfterItsVerdict() {
+    moveWithoutIt();
+    bench.store(AWAY).damage(0);
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(ShardState.IDLE);
+    bench.store(AWAY).digestMillis = 2000;
+    bench.frozen.clear();
+    bench.run(1000);
+
+    assertThat(bench.store(AWAY).isWrong(0)).isTrue();
+    KnownIssue.unless(bench.plan(0).bars(AWAY), "the copy answers while it is compared");
   }
 
   @Test

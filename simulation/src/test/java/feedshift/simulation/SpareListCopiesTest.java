@@ -162,7 +162,7 @@ class SpareListCopiesTest {
 
   @Test
   void aRestartedNodeBuildsAllTheSparesThatItHeld() {
-    post(800);
+    post(950);
     assertThat(liveListCopies()).isEqualTo(2L * shape.shards());
     assertThat(listStore().path("fullness").asDouble()).isGreaterThan(0.39);
     cluster.kill(lists[1]);

@@ -22,4 +22,4 @@ A node that starts just under 90% may replay a spare that it soon drops.
 
 ## Test
 
-`SpareListCopiesTest.aRestartedNodeBuildsAllTheSparesThatItHeld` fails without the fix, as does the script `restarted_list_node_leaves_a_shard_without_its_spare`.
+`SpareListCopiesTest.aNodeBuildsAllTheSparesThatItWouldKeep` fails without the fix, as does the script `restarted_list_node_leaves_a_shard_without_its_spare`.

@@ -160,25 +160,25 @@ class SpareListCopiesTest {
     assertThat(shards()).noneMatch(shard -> shard.path("detail").asString().contains("is short"));
   }
 
+  /** A restart cannot show this here, since so short a replay is live before its size is known. */
   @Test
-  void aRestartedNodeBuildsAllTheSparesThatItHeld() {
-    post(950);
-    assertThat(liveListCopies()).isEqualTo(2L * shape.shards());
-    assertThat(listStore().path("fullness").asDouble()).isGreaterThan(0.39);
-    cluster.kill(lists[1]);
-    cluster.start(lists[1]);
-    world.runFor(Duration.ofSeconds(15));
+  void aNodeBuildsAllTheSparesThatItWouldKeep() {
+    restartWith(1, Role.CONTROL);
+    restartWith(2, Role.LIST);
+    post(900);
+    assertThat(liveListCopies()).isEqualTo(shape.shards());
+
+    restartWith(2, Role.CONTROL);
+    operator.command(EAST, "pause");
+    operator.command(EAST, "resume");
+    world.runFor(Duration.ofSeconds(5));
     assertThat(liveListCopies()).isEqualTo(2L * shape.shards());
   }
 
   @Test
   void sparesThatOnlyControlsFileAsksForAreReadAndGiveWay() {
-    cluster.startFromNowOnWith(cluster.layout.config().withListCopies(1));
-    for (Role role : List.of(Role.GATEWAY, Role.LIST)) {
-      cluster.kill(cluster.nodes(EAST, role));
-      cluster.start(cluster.nodes(EAST, role));
-    }
-    cluster.awaitReady(Duration.ofSeconds(30));
+    restartWith(1, Role.GATEWAY);
+    restartWith(1, Role.LIST);
     post(AUTHORS);
     watchPages();
     cluster.kill(lists[1]);
@@ -189,6 +189,15 @@ class SpareListCopiesTest {
     post(1600);
     assertThat(world.disk(lists[0]).namelessFiles()).isEmpty();
     assertThat(liveListCopies()).isEqualTo(shape.shards());
+  }
+
+  private void restartWith(int listCopies, Role role) {
+    cluster.startFromNowOnWith(cluster.layout.config().withListCopies(listCopies));
+    for (int node : cluster.nodes(EAST, role)) {
+      cluster.kill(node);
+      cluster.start(node);
+      cluster.awaitReady(Duration.ofSeconds(30));
+    }
   }
 
   private void watchPages() {

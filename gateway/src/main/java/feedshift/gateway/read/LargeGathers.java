@@ -2,13 +2,9 @@ package feedshift.gateway.read;
 
 import feedshift.core.api.Cut;
 import feedshift.core.api.StoreApi.GatherQuery;
-import feedshift.core.feed.FeedKey;
-import feedshift.core.feed.FeedKind;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.query.PostSizes;
-import feedshift.gateway.query.Query;
 import feedshift.gateway.query.Values;
-import feedshift.runtime.Bytes;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,71 +34,60 @@ final class LargeGathers {
       Runnable onDone,
       Consumer<Refused> onFailure) {}
 
-  /** Pages that begin with the same posts. */
-  private record Start(FeedKind kind, long subject, @Nullable FeedKey after) {}
+  /** So long after the last slice, reads no longer look their posts' sizes up. */
+  private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A page of this limit had at least so many bytes of posts a moment ago. */
-  private record Hint(Start start, int limit, long bytes, long atNanos) {}
-
-  private static final int HINTS = 4096;
-  private static final long HINT_NANOS = Duration.ofSeconds(1).toNanos();
-
-  private final @Nullable Hint[] hints = new Hint[HINTS];
   private final PostSizes sizes = new PostSizes();
   private final ReadContext reads;
   private final ArrayDeque<Job> queue = new ArrayDeque<>();
   private long queuedBytes;
   private int running;
+  private @Nullable Long lastSliceNanos;
 
   LargeGathers(ReadContext reads) {
     this.reads = reads;
   }
 
   /**
-   * The least size of a page that was just found to be large, so it can be refused unread. Or 0.
+   * Reserves memory for a read's posts before its first gather, if they were lately found to be
+   * long. If there is no room, it ends the read and returns false, so the stores are spared a flood
+   * of large reads of any kind.
    */
-  long expectedBytes(Query query) {
-    if (!(query instanceof Query.Page page) || page.paging().isRefresh()) {
-      return 0;
+  boolean admits(Read read, Values values) {
+    if (lastSliceNanos == null
+        || reads.node.host().nanoTime() - lastSliceNanos > RECENT_NANOS
+        || !values.withStates) {
+      return true;
     }
-    Hint hint = hints[placeOf(page)];
-    return hint != null
-            && hint.start.equals(startOf(page))
-            && hint.limit <= page.limit()
-            && reads.node.host().nanoTime() - hint.atNanos < HINT_NANOS
-        ? hint.bytes
-        : 0;
+    long bytes = sizes.ofAll(values);
+    return bytes <= GatewayNode.MEDIUM_ANSWER_BYTES / 4 || reserve(read, bytes);
   }
 
-  private void noteSize(Job job) {
-    sizes.note(job.values);
-    long bytes = job.values.stateBytes();
-    if (bytes > GatewayNode.MEDIUM_ANSWER_BYTES / 4
-        && job.read.query instanceof Query.Page page
-        && !page.paging().isRefresh()
-        && (bytes > expectedBytes(page) || !job.values.lacksStates())) {
-      hints[placeOf(page)] =
-          new Hint(startOf(page), page.limit(), bytes, reads.node.host().nanoTime());
-      // Those that wait for the same page need as much, and are better refused now than in their
+  private boolean reserve(Read read, long bytes) {
+    if (bytes > GatewayNode.MEDIUM_ANSWER_BYTES && queuedBytes + bytes > MOST_QUEUED_BYTES) {
+      read.refuseAsTooLarge();
+      return false;
+    }
+    return read.holdPosts(bytes);
+  }
+
+  private long expectedBytes(Values values) {
+    return values.stateBytes() + sizes.ofLacking(values);
+  }
+
+  private void noteSizes(Values values) {
+    lastSliceNanos = reads.node.host().nanoTime();
+    if (sizes.note(values) && values.stateBytes() > GatewayNode.MEDIUM_ANSWER_BYTES / 4) {
+      // Those that wait for the same posts need as much, and are better refused now than in their
       // turn.
-      List.copyOf(queue).forEach(other -> other.read.holdPosts(expectedBytes(other.read.query)));
+      List.copyOf(queue).forEach(other -> other.read.holdPosts(expectedBytes(other.values)));
     }
-  }
-
-  private static Start startOf(Query.Page page) {
-    return new Start(page.kind(), page.subject(), page.paging().after());
-  }
-
-  private static int placeOf(Query.Page page) {
-    return Math.floorMod(Bytes.mix(page.subject(), page.kind().ordinal()), HINTS);
   }
 
   /** Completes the values. If there is no room for them, it ends the read and calls nothing. */
   void fetch(Read read, Values values, Cut cut, Runnable onDone, Consumer<Refused> onFailure) {
-    long bytes = Math.max(values.stateBytes() + sizes.ofLacking(values), read.postBytes());
-    if (bytes > GatewayNode.MEDIUM_ANSWER_BYTES && queuedBytes + bytes > MOST_QUEUED_BYTES) {
-      read.refuseAsTooLarge();
-    } else if (read.holdPosts(bytes)) {
+    long bytes = Math.max(expectedBytes(values), read.postBytes());
+    if (reserve(read, bytes)) {
       queue.add(new Job(read, values, cut, bytes, onDone, onFailure));
       queuedBytes += bytes;
       startNext();
@@ -136,7 +121,7 @@ final class LargeGathers {
               job.onFailure.accept(refusal);
             })
         .nextSlice(() -> {
-          noteSize(job);
+          noteSizes(job.values);
           if (!job.values.lacksStates()) {
             job.read.trimPosts(job.values.stateBytes());
             ended();

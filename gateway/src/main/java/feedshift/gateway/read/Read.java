@@ -84,9 +84,6 @@ public final class Read {
   }
 
   void start() {
-    if (!holdPosts(reads.largeGathers.expectedBytes(query))) {
-      return;
-    }
     whenAdmitted(() -> {
       start = reads.node.freshness().startRead();
       deadline =

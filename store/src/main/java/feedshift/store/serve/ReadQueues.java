@@ -38,6 +38,9 @@ final class ReadQueues {
   /** A caller gives a call up soon after, and the node's time is better spent on newer ones. */
   private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
+  /** By then a gateway has given the call up, and has repeated it if the read is still wanted. */
+  private static final long AWAITED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Host host;
   private final CallerLoad load = new CallerLoad();
   private final Queue coldReads;
@@ -154,13 +157,36 @@ final class ReadQueues {
       ReadBudget.Exceeded why,
       Function<ReadBudget, R> read,
       CompletableFuture<R> answer) {
-    Runnable whole = () -> answer.complete(read.apply(ReadBudget.unlimited()));
     if (why.isByPassing()) {
-      // The read that it has waited for may have made it cheap.
-      passingReads.add(feed, whole, () -> answer.complete(read.apply(ReadBudget.usual())), answer);
+      passInTurns(feed, read, answer, host.nanoTime());
     } else {
-      veryLongReads.add(feed, whole, answer);
+      veryLongReads.add(feed, () -> answer.complete(read.apply(ReadBudget.unlimited())), answer);
     }
+  }
+
+  /**
+   * Queues one turn of a read that has very many entries to pass. It goes on from where the last
+   * turn of any call for that stretch ended, so a repeated call joins the work of the first.
+   */
+  private <R> void passInTurns(
+      long feed, Function<ReadBudget, R> read, CompletableFuture<R> answer, long began) {
+    Runnable turn =
+        () -> {
+          try {
+            answer.complete(read.apply(ReadBudget.forTurn()));
+          } catch (ReadBudget.Exceeded exceeded) {
+            if (!exceeded.hasLeftItsPlace()) {
+              // Its markers alone exceed a turn, or there is no room to remember it.
+              answer.complete(read.apply(ReadBudget.unlimited()));
+            } else if (host.nanoTime() - began < AWAITED_NANOS) {
+              passInTurns(feed, read, answer, began);
+            } else {
+              throw exceeded;
+            }
+          }
+        };
+    // The reads that it has waited for may have made it cheap.
+    passingReads.add(feed, turn, () -> answer.complete(read.apply(ReadBudget.usual())), answer);
   }
 
   private final class Queue {

@@ -32,10 +32,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds that cost far more to read than their pages show. */
@@ -143,6 +145,111 @@ class LongReadsTest {
       }
     }
     pin.close();
+  }
+
+  /** Live entries lie between the void ones, so a try must also keep what it has found. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void aReadThatGivesUpLeavesItsPlaceForTheNext(boolean isRow, boolean isByDeletes) {
+    for (int author = 0; author < 160; author++) {
+      post(author, 250);
+      post(READER, author % 4 == 0 ? 1 : 0);
+    }
+    List<Event> posts = events.stream().filter(post -> post.actor() != READER).toList();
+    LongStream.range(0, 160).forEach(author -> add(READER, EventType.FOLLOW, author, 0));
+    endStep();
+    if (isByDeletes) {
+      posts.forEach(post -> add(post.actor(), EventType.DELETE, post.actor(), post.id()));
+    } else {
+      LongStream.range(0, 160).forEach(author -> add(READER, EventType.UNFOLLOW, author, 0));
+    }
+    open(isRow);
+    Snapshot pin = rig.newest(0);
+    stepEnds.forEach(this::advanceTo);
+    KnownStretches known = new KnownStretches(1 << 20);
+    var withOwnDelete = new StoreApi.Stretch(null, null, 51, new long[] {READER, 250});
+
+    for (StoreApi.Stretch stretch : List.of(withOwnDelete, FIRST_PAGE)) {
+      List<long[]> pages = new ArrayList<>();
+      int tries = 0;
+      for (; pages.isEmpty() && tries < 100; tries++) {
+        try {
+          pages.add(read(stretch, ReadBudget.usual(), known).entries());
+        } catch (ReadBudget.Exceeded exceeded) {
+          assertThat(exceeded.isByPassing()).isTrue();
+        }
+      }
+
+      // Each try passes 4,096 of up to 80,000 entries and removals.
+      assertThat(tries).isBetween(5, 25);
+      assertThat(FeedEntries.count(pages.getFirst())).isEqualTo(40 - stretch.deleted().length / 2);
+      assertThat(pages.getFirst())
+          .isEqualTo(read(stretch, ReadBudget.unlimited(), KnownStretches.NONE).entries());
+    }
+    pin.close();
+  }
+
+  @Test
+  void repeatedCallsShareTheTurnsOfOneReadAndOtherFeedsGoBetweenThem() {
+    List<Integer> turns = new ArrayList<>();
+    Function<ReadBudget, long[]> dear = inTurnsOf4096(turns);
+    ReadQueues queues = new ReadQueues(host);
+    List<CompletableFuture<long[]>> pages = new ArrayList<>();
+    for (int call = 0; call < 3; call++) {
+      pages.add(new CompletableFuture<>());
+      queues.answer(READER, dear, pages.getLast());
+    }
+    world.runUntil(() -> turns.size() > 7, Duration.ofSeconds(1));
+    CompletableFuture<long[]> other = new CompletableFuture<>();
+    KnownStretches ofOther = new KnownStretches(1 << 20);
+    var shorter = new StoreApi.Stretch(new FeedKey(EPOCH + 40_000, 0, 0), 51);
+    queues.answer(READER + 1, budget -> read(shorter, budget, ofOther).entries(), other);
+    world.runUntil(other::isDone, Duration.ofSeconds(1));
+
+    assertThat(pages).noneMatch(CompletableFuture::isDone);
+    world.runFor(Duration.ofMillis(500));
+    assertThat(pages).allMatch(page -> FeedEntries.count(page.join()) == 51);
+    assertThat(other.join()).isEqualTo(pages.getFirst().join());
+    assertThat(turns).hasSizeBetween(24, 32);
+  }
+
+  @Test
+  void aReadThatNobodyAwaitsStopsAndTheNextCallGoesOn() {
+    List<Integer> turns = new ArrayList<>();
+    Function<ReadBudget, long[]> dear = inTurnsOf4096(turns);
+    ReadQueues queues = new ReadQueues(host);
+    CompletableFuture<long[]> first = new CompletableFuture<>();
+    queues.answer(READER, dear, first);
+    world.runUntil(() -> turns.size() > 10, Duration.ofSeconds(1));
+    world.pause(0);
+    world.runFor(Duration.ofSeconds(2));
+    world.resume(0);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(first).isCompletedExceptionally();
+    assertThat(turns).hasSizeLessThan(15);
+    CompletableFuture<long[]> second = new CompletableFuture<>();
+    queues.answer(READER, dear, second);
+    world.runFor(Duration.ofMillis(500));
+    assertThat(FeedEntries.count(second.join())).isEqualTo(51);
+    assertThat(turns).hasSizeBetween(24, 30);
+  }
+
+  /** A page behind 100,000 void entries. Every budget is the usual one, so they last many turns. */
+  private Function<ReadBudget, long[]> inTurnsOf4096(List<Integer> turns) {
+    post(READER, 60);
+    LongStream.range(0, 400).forEach(author -> post(author, 250));
+    LongStream.range(0, 400).forEach(author -> add(READER, EventType.FOLLOW, author, 0));
+    endStep();
+    LongStream.range(0, 400).forEach(author -> add(READER, EventType.UNFOLLOW, author, 0));
+    open(false);
+    var _ = rig.newest(0);
+    stepEnds.forEach(this::advanceTo);
+    KnownStretches known = new KnownStretches(1 << 20);
+    return _ -> {
+      turns.add(turns.size());
+      return read(FIRST_PAGE, ReadBudget.usual(), known).entries();
+    };
   }
 
   @Test

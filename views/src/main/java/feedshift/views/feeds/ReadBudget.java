@@ -8,6 +8,7 @@ public final class ReadBudget {
   public static final class Exceeded extends RuntimeException {
     private final boolean isVeryLong;
     private final boolean isByPassing;
+    private boolean hasLeftItsPlace;
 
     private Exceeded(boolean isVeryLong, boolean isByPassing) {
       super("the read is long", null, false, false);
@@ -18,6 +19,15 @@ public final class ReadBudget {
     /** Whether void entries and markers are the cause, which {@link KnownStretches} may remove. */
     public boolean isByPassing() {
       return isByPassing;
+    }
+
+    /** Whether the read has come further than any before it, and the next can go on from there. */
+    public boolean hasLeftItsPlace() {
+      return hasLeftItsPlace;
+    }
+
+    void notePlaceLeft() {
+      hasLeftItsPlace = true;
     }
 
     /** Whether it is known to exceed {@link ReadBudget#forLongRead} too. */
@@ -36,33 +46,42 @@ public final class ReadBudget {
 
   private static final int LONG_FACTOR = 8;
 
-  /** How many usual budgets it is. */
-  private final long factor;
+  /** Passing so many takes about a tenth of a second. */
+  private static final int PASSED_IN_A_TURN = 1 << 21;
+
+  private final long mostRows;
+  private final long mostPassed;
 
   private long rows;
   private long passed;
 
-  private ReadBudget(long factor) {
-    this.factor = factor;
+  private ReadBudget(long mostRows, long mostPassed) {
+    this.mostRows = mostRows;
+    this.mostPassed = mostPassed;
   }
 
   public static ReadBudget usual() {
-    return new ReadBudget(1);
+    return new ReadBudget(MOST_ROWS, MOST_PASSED);
   }
 
   /** A few milliseconds' worth. */
   public static ReadBudget forLongRead() {
-    return new ReadBudget(LONG_FACTOR);
+    return new ReadBudget(LONG_FACTOR * MOST_ROWS, LONG_FACTOR * MOST_PASSED);
+  }
+
+  /** For one turn of a read that has very many entries to pass. */
+  public static ReadBudget forTurn() {
+    return new ReadBudget(Long.MAX_VALUE, PASSED_IN_A_TURN);
   }
 
   public static ReadBudget unlimited() {
-    return new ReadBudget(Integer.MAX_VALUE);
+    return new ReadBudget(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   /** Call it before the rows are read. */
   public void spendOnRows(int count) {
     rows += count;
-    if (rows > factor * MOST_ROWS) {
+    if (rows > mostRows) {
       throw new Exceeded(rows > LONG_FACTOR * MOST_ROWS, false);
     } else if (rows > MOST_QUICK_ROWS) {
       ColdRead.throwIfForbidden();
@@ -71,7 +90,7 @@ public final class ReadBudget {
 
   void spendOnPassing(int entriesOrMarkers) {
     passed += entriesOrMarkers;
-    if (passed > factor * MOST_PASSED) {
+    if (passed > mostPassed) {
       throw new Exceeded(passed > LONG_FACTOR * MOST_PASSED, true);
     }
   }

@@ -19,12 +19,16 @@ public final class RowSum {
     Table.RowPart cells;
     int run;
 
+    /** Whether a marker voids the entry that it stands at. */
+    boolean isVoid;
+
     Part(Table.RowPart cells) {
       this.cells = cells;
     }
   }
 
   private final Runnable onVoidEntry;
+  private final boolean passesInOrder;
   private final Markers markers = new Markers();
   private final Chunk current = new Chunk();
   private Part[] parts = {};
@@ -38,12 +42,18 @@ public final class RowSum {
   private long bytesOpened;
 
   public RowSum() {
-    this(() -> {});
+    onVoidEntry = () -> {};
+    passesInOrder = false;
   }
 
-  /** Takes what to run for each entry that a marker voids or a removal cancels. */
+  /**
+   * Takes what to run for each entry that a marker voids or a removal cancels. Such entries are
+   * then passed in the feed's order, and {@link #entry} has their place, so a reader that gives up
+   * knows how far it has come in all runs.
+   */
   RowSum(Runnable onVoidEntry) {
     this.onVoidEntry = onVoidEntry;
+    passesInOrder = true;
   }
 
   /** Starts on a row's parts, oldest first, and reads their markers. */
@@ -142,8 +152,13 @@ public final class RowSum {
       }
       take(parts[first].chunk);
       if (!isTied) {
+        boolean isVoid = parts[first].isVoid;
         advance(first);
-        return true;
+        if (!isVoid) {
+          return true;
+        }
+        onVoidEntry.run();
+        continue;
       }
       if (addUpTies()) {
         return true;
@@ -168,7 +183,9 @@ public final class RowSum {
     int balance = 0;
     for (int i = open - 1; i >= 0; i--) {
       if (parts[i].chunk.orderAgainst(current) == 0) {
-        balance += parts[i].chunk.isRemoval ? -1 : 1;
+        if (!parts[i].isVoid) {
+          balance += parts[i].chunk.isRemoval ? -1 : 1;
+        }
         advance(i);
       }
     }
@@ -179,19 +196,17 @@ public final class RowSum {
     return balance != 0;
   }
 
-  /**
-   * Moves a part to its next entry that is not void, or drops it. Lower parts keep their places.
-   */
+  /** Moves a part to its next entry that matters, or drops it. Lower parts keep their places. */
   private void advance(int index) {
     Part part = parts[index];
     Chunk chunk = part.chunk;
     while (true) {
       if (chunk.next()) {
-        if (markers.isEmpty() || !markers.voids(chunk.author, chunk.time, part.run)) {
+        part.isVoid = !markers.isEmpty() && markers.voids(chunk.author, chunk.time, part.run);
+        if (!part.isVoid || passesInOrder) {
           return;
         }
         replaced += markers.refersTo(chunk.author, chunk.time) ? 1 : 0;
-        onVoidEntry.run();
       } else if (part.cells.next()) {
         openChunk(part);
       } else {

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.VersionApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
-import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What the random comments leave out: sizes, short texts and the upgrade. */
@@ -168,12 +166,8 @@ class CommentScenariosTest {
     inBothOnceSettled(dc -> assertThat(texts(dc, POST)).containsExactly("b"));
   }
 
-  /**
-   * An open bug: such a read takes two round trips for every 2,048 comments that it passes. Slow
-   * answers from the store let few comments stand for a million.
-   */
+  /** Slow answers from the store let few comments stand for a million. */
   @Test
-  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aViewerWhoHasBlockedEveryWriterOfALongListCanReadIt() {
     int writers = 100;
     app.save(EAST, app.review(AUTHOR, 1, "a"));
@@ -191,7 +185,7 @@ class CommentScenariosTest {
     assertThat(app.once(EAST, App.read(POST + "/comments?viewer=" + AUTHOR)).status())
         .isEqualTo(200);
     Http.Reply reply = app.once(EAST, App.read(list));
-    KnownIssue.unless(reply.status() == 200, reply.text());
+    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
   }
 
   /** A post's whole list as the reader sees it. The post's count must agree. */

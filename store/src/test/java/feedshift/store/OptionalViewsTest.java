@@ -338,7 +338,7 @@ class OptionalViewsTest {
       long subject,
       @Nullable Item after,
       int limit) {
-    var stretch = switches.stretchOf(0, owner, subject, after, limit);
+    var stretch = switches.stretchOf(0, owner, subject, after, limit, List.of());
     return Switches.read(
         snapshot, switches.lists(), OWNERS, stretch, ReadBudget.usual(), new KnownStretches(0));
   }

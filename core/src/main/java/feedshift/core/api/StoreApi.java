@@ -2,6 +2,7 @@ package feedshift.core.api;
 
 import feedshift.core.event.Counters;
 import feedshift.core.event.FollowState;
+import feedshift.core.feed.BlockedRun;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.FeedKind;
 import feedshift.runtime.Method;
@@ -63,9 +64,22 @@ public final class StoreApi {
    * end.
    *
    * @param deleted the author and id of posts to leave out, since the viewer has deleted them
+   * @param blocked runs that the store may leave out, in the feed's order
    */
   public record Stretch(
-      @Nullable FeedKey after, @Nullable FeedKey before, int limit, long[] deleted) {
+      @Nullable FeedKey after,
+      @Nullable FeedKey before,
+      int limit,
+      long[] deleted,
+      List<BlockedRun> blocked) {
+    public Stretch(@Nullable FeedKey after, @Nullable FeedKey before, int limit, long[] deleted) {
+      this(after, before, limit, deleted, List.of());
+    }
+
+    public Stretch(@Nullable FeedKey after, int limit, List<BlockedRun> blocked) {
+      this(after, null, limit, new long[0], blocked);
+    }
+
     public Stretch(@Nullable FeedKey after, int limit) {
       this(after, null, limit, new long[0]);
     }

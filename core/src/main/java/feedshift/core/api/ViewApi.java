@@ -1,6 +1,7 @@
 package feedshift.core.api;
 
 import feedshift.core.config.View;
+import feedshift.core.feed.BlockedRun;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Method;
 import feedshift.runtime.SecretHash;
@@ -185,9 +186,19 @@ public final class ViewApi {
     public static final int CELL_WIDTH = 4;
   }
 
-  /** Up to {@code limit} of one owner's items in a row, from its start or after a place. */
+  /**
+   * Up to {@code limit} of one owner's items in a row, from its start or after a place.
+   *
+   * @param blocked as a feed's stretch has them
+   */
   public record ListStretch(
-      int shard, int table, long row, long owner, @Nullable Item after, int limit) {}
+      int shard,
+      int table,
+      long row,
+      long owner,
+      @Nullable Item after,
+      int limit,
+      List<BlockedRun> blocked) {}
 
   /** An item of a list. The natural order is the list's: newest first, and then by falling id. */
   public record Item(long time, long user) implements Comparable<Item> {

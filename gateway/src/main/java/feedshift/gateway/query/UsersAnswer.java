@@ -3,6 +3,8 @@ package feedshift.gateway.query;
 import feedshift.core.api.StoreApi.OwnFollow;
 import feedshift.core.api.ViewApi.Item;
 import feedshift.core.event.FollowState;
+import feedshift.core.feed.BlockedRun;
+import feedshift.core.feed.FeedKey;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Response;
 import feedshift.gateway.token.ListCursor;
@@ -44,7 +46,7 @@ public final class UsersAnswer implements Screened {
       case FOLLOWING -> ownWrites.putAll(overlay.followsBy(subject));
     }
     Switches switches = page.list().switches();
-    read = stretch(page.after(), itemsNeeded());
+    read = stretch(page.after(), itemsNeeded(), List.of());
     ownWrites
         .keySet()
         .forEach(user -> read.add(page.user(), switches.stateOf(owner, subject, user)));
@@ -62,12 +64,22 @@ public final class UsersAnswer implements Screened {
   }
 
   /** What to ask the view for a stretch of this list. */
-  public ViewValues stretch(@Nullable Item after, int limit) {
+  public ViewValues stretch(@Nullable Item after, int limit, List<BlockedRun> runs) {
     Switches switches = page.list().switches();
     return new ViewValues(
         page.list().view(),
         new ViewValues.WantedList(
-            page.user(), shard -> switches.stretchOf(shard, owner, subject, after, limit)));
+            page.user(), shard -> switches.stretchOf(shard, owner, subject, after, limit, runs)));
+  }
+
+  /** An item's place in the view's row. */
+  public FeedKey keyOf(Item item) {
+    return new FeedKey(item.time(), item.user(), owner);
+  }
+
+  /** A value that is equal for all pages of this list. */
+  public Object list() {
+    return List.of(page.list(), page.user(), page.post());
   }
 
   /** The first stretch, whose items the caller may replace with those that the viewer may see. */

@@ -23,6 +23,7 @@ import feedshift.gateway.query.ViewValues;
 import feedshift.gateway.routing.Countdown;
 import feedshift.runtime.Refused;
 import feedshift.runtime.SecretHash;
+import feedshift.views.restrictions.RestrictionReader;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +54,7 @@ final class BlockScreen {
   final Consumer<Refused> onFailure;
   private final ReadContext reads;
   private final Cut cut;
+  private final long era;
   private final int turn;
   private final Overlay overlay;
   private Found latest = Found.NOTHING;
@@ -71,6 +73,7 @@ final class BlockScreen {
     this.overlay = overlay;
     this.onFailure = onFailure;
     reads = read.reads;
+    era = reads.node.era();
   }
 
   /** Whether a page needs more than its row, if the viewer has no writes outside the cut. */
@@ -108,17 +111,21 @@ final class BlockScreen {
   }
 
   /** Takes the entries that were read for a stretch, and gives those that it has for the viewer. */
-  void entries(long[] first, Stretch stretch, Rows rows, Consumer<long[]> onKept) {
+  void entries(Query.Page page, long[] first, Stretch stretch, Rows rows, Consumer<long[]> onKept) {
     Sieve.Source<long[]> source =
-        (last, limit, onItems, onRefusal) ->
+        (last, limit, runs, onItems, onRefusal) ->
             rows.ask(
-                new Stretch(FeedEntries.key(last, 0), stretch.before(), limit, stretch.deleted()),
+                new Stretch(
+                    FeedEntries.key(last, 0), stretch.before(), limit, stretch.deleted(), runs),
                 row -> onItems.accept(split(row.entries())),
                 onRefusal);
     new Sieve<>(
             this,
-            entry -> FeedEntries.key(entry, 0).author(),
-            source,
+            new Sieve.Listing<>(
+                List.of(page.kind(), page.subject()),
+                entry -> FeedEntries.key(entry, 0),
+                FeedKey::author,
+                source),
             stretch.limit(),
             kept -> onKept.accept(kept.stream().flatMapToLong(Arrays::stream).toArray()))
         .start(split(first));
@@ -160,8 +167,8 @@ final class BlockScreen {
 
   private void sift(UsersAnswer list, Runnable onScreened) {
     Sieve.Source<Item> source =
-        (last, limit, onItems, onRefusal) -> {
-          ViewValues more = list.stretch(last, limit);
+        (last, limit, runs, onItems, onRefusal) -> {
+          ViewValues more = list.stretch(last, limit, runs);
           ViewGather.fill(reads, more, cut, turn, () -> onItems.accept(more.items()), onRefusal);
         };
     Consumer<List<Item>> onKept =
@@ -169,7 +176,11 @@ final class BlockScreen {
           list.firstStretch().setItems(kept);
           onScreened.run();
         };
-    new Sieve<>(this, Item::user, source, list.itemsNeeded(), onKept)
+    new Sieve<>(
+            this,
+            new Sieve.Listing<>(list.list(), list::keyOf, FeedKey::id, source),
+            list.itemsNeeded(),
+            onKept)
         .start(list.firstStretch().items());
   }
 
@@ -185,9 +196,10 @@ final class BlockScreen {
       return;
     }
     Sieve.Source<FeedKey> source =
-        (last, limit, onItems, onRefusal) ->
+        (last, limit, runs, onItems, onRefusal) ->
             gather.list(
-                post, new Stretch(last, null, limit, stretch.deleted()), onItems, onRefusal);
+                post, new Stretch(last, null, limit, stretch.deleted(), runs), onItems, onRefusal);
+    var comments = new Sieve.Listing<>(post, key -> key, FeedKey::author, source);
     List<FeedKey> first = new ArrayList<>();
     Runnable both =
         new Countdown(
@@ -196,7 +208,7 @@ final class BlockScreen {
               if (latest.blocked().length > 0) {
                 onBlocked.run();
               } else if (latest.blocks() > 0) {
-                new Sieve<>(this, FeedKey::author, source, stretch.limit(), onKept).start(first);
+                new Sieve<>(this, comments, stretch.limit(), onKept).start(first);
               } else {
                 onKept.accept(first);
               }
@@ -215,25 +227,41 @@ final class BlockScreen {
   /** Reads a page of the viewer's mutes or blocks. Only the second shows blocked users. */
   void list(Query.Restricted page, Consumer<RestrictedAnswer> onAnswer) {
     Sieve.Source<Item> source =
-        (last, limit, onItems, onRefusal) ->
+        (last, limit, runs, onItems, onRefusal) ->
             ask(
                 NOBODY,
-                new ListStretch(page.kind(), last, limit),
+                new ListStretch(page.kind(), last, limit, runs),
                 found -> onItems.accept(found.items()),
                 onRefusal);
     Consumer<List<Item>> onKept = kept -> onAnswer.accept(new RestrictedAnswer(kept, page.limit()));
+    var users =
+        new Sieve.Listing<>(
+            page.kind(),
+            item -> new FeedKey(item.time(), item.user(), RestrictionReader.NO_AUTHOR),
+            FeedKey::id,
+            source);
     int wanted = page.limit() + 1;
     ask(
         NOBODY,
-        new ListStretch(page.kind(), page.after(), wanted),
+        new ListStretch(page.kind(), page.after(), wanted, List.of()),
         found -> {
           if (page.kind() == Restrictions.Kind.MUTE && found.blocks() > 0) {
-            new Sieve<>(this, Item::user, source, wanted, onKept).start(found.items());
+            new Sieve<>(this, users, wanted, onKept).start(found.items());
           } else {
             onKept.accept(found.items());
           }
         },
         onFailure);
+  }
+
+  /**
+   * What the viewer's shard has last said holds for this moment. There is none while the viewer's
+   * own events lie over the cut, or once another era has begun.
+   */
+  BlockedRuns.@Nullable Moment moment() {
+    return overlay.restrictions().isEmpty() && reads.node.era() == era
+        ? new BlockedRuns.Moment(era, cut.number(), latest.steadyFrom())
+        : null;
   }
 
   void blockedAmong(long[] users, Consumer<LongSet> onBlocked, Consumer<Refused> onRefusal) {

@@ -1,65 +1,94 @@
 package feedshift.gateway.read;
 
 import feedshift.core.api.StoreApi;
+import feedshift.core.feed.BlockedRun;
+import feedshift.core.feed.FeedKey;
 import feedshift.runtime.Refused;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 
 /**
  * Fills a stretch of a feed or a list with the items whose users are not blocked. Where too few are
- * left, it reads on in stretches that grow, so that pages stay full.
+ * left, it reads on in stretches that grow, so that pages stay full. The stores leave out the
+ * {@link BlockedRuns} that earlier reads have found, so every try comes further than the last.
  */
 final class Sieve<T> {
-  /** Reads the items that follow one. It calls one of the two consumers, once. */
+  /**
+   * Reads the items that follow one, perhaps without those of the runs. It calls one of the two
+   * consumers, once.
+   */
   interface Source<T> {
-    void after(T last, int limit, Consumer<List<T>> onItems, Consumer<Refused> onRefusal);
+    void after(
+        T last,
+        int limit,
+        List<BlockedRun> runs,
+        Consumer<List<T>> onItems,
+        Consumer<Refused> onRefusal);
   }
 
+  /**
+   * A feed or a list.
+   *
+   * @param name any value that is equal for all of its pages
+   * @param keyOf gives an item's place, as the store has it
+   */
+  record Listing<T>(
+      Object name, Function<T, FeedKey> keyOf, ToLongFunction<FeedKey> userOf, Source<T> source) {}
+
   private static final int GROWTH = 4;
-  private static final int LONGEST_STRETCH = 2048;
+  private static final int LONGEST_STRETCH = 8192;
+
+  /** A shorter stretch would not be remembered. */
+  private static final int SHORTEST_IN_TURN = 2 * BlockedRuns.SHORTEST_RUN;
 
   /** After so many stretches a read joins the {@link LongScans}. */
   private static final int QUICK_STRETCHES = 2;
 
   private final Read read;
   private final BlockScreen screen;
-  private final ToLongFunction<T> userOf;
-  private final Source<T> source;
+  private final Listing<T> listing;
+  private final BlockedRuns.Walk walk;
   private final int wanted;
   private final Consumer<List<T>> onKept;
   private final List<T> kept = new ArrayList<>();
   private int stretches;
   private boolean hasTurn;
 
-  Sieve(
-      BlockScreen screen,
-      ToLongFunction<T> userOf,
-      Source<T> source,
-      int wanted,
-      Consumer<List<T>> onKept) {
+  Sieve(BlockScreen screen, Listing<T> listing, int wanted, Consumer<List<T>> onKept) {
     read = screen.read;
     this.screen = screen;
-    this.userOf = userOf;
-    this.source = source;
+    this.listing = listing;
+    walk = new BlockedRuns.Walk(read.viewer, listing.name);
     this.wanted = wanted;
     this.onKept = onKept;
   }
 
   /** Takes the first stretch, which was read with {@code wanted} as its limit. */
   void start(List<T> items) {
-    sift(items, wanted);
+    sift(items, wanted, List.of());
   }
 
-  private void sift(List<T> items, int limit) {
+  private void sift(List<T> items, int limit, List<BlockedRun> runs) {
+    List<FeedKey> keys = items.stream().map(listing.keyOf).toList();
+    long[] users = keys.stream().mapToLong(listing.userOf).toArray();
     screen.blockedAmong(
-        items.stream().mapToLong(userOf).distinct().toArray(),
+        Arrays.stream(users).distinct().toArray(),
         blocked -> {
-          items.stream()
-              .filter(item -> !blocked.contains(userOf.applyAsLong(item)))
-              .limit(wanted - kept.size())
-              .forEachOrdered(kept::add);
+          IntPredicate isBlocked = at -> blocked.contains(users[at]);
+          for (int at = 0; at < users.length && kept.size() < wanted; at++) {
+            if (!isBlocked.test(at)) {
+              kept.add(items.get(at));
+            }
+          }
+          BlockedRuns.Moment now = screen.moment();
+          if (hasTurn && now != null) {
+            read.reads.blockedRuns.note(walk, keys, isBlocked, runs, now);
+          }
           endTurn();
           if (screen.isOver.getAsBoolean()) {
             return;
@@ -67,22 +96,25 @@ final class Sieve<T> {
           if (kept.size() == wanted || items.size() < limit) {
             read.whenAdmitted(() -> onKept.accept(kept));
           } else {
-            readOn(items.getLast(), Math.min(GROWTH * limit, LONGEST_STRETCH));
+            readOn(items.getLast(), GROWTH * limit);
           }
         },
         this::fail);
   }
 
-  private void readOn(T last, int limit) {
+  private void readOn(T last, int grown) {
+    boolean isQuick = ++stretches < QUICK_STRETCHES;
+    int limit = Math.clamp(grown, isQuick ? 1 : SHORTEST_IN_TURN, LONGEST_STRETCH);
     Runnable ask =
         () -> {
           if (screen.isOver.getAsBoolean()) {
             endTurn();
           } else {
-            source.after(last, limit, items -> sift(items, limit), this::fail);
+            List<BlockedRun> runs = runsAfter(last);
+            listing.source.after(last, limit, runs, items -> sift(items, limit, runs), this::fail);
           }
         };
-    if (++stretches < QUICK_STRETCHES) {
+    if (isQuick) {
       read.detour("past_blocked_users");
       ask.run();
       return;
@@ -96,6 +128,14 @@ final class Sieve<T> {
     if (!read.reads.longScans.takeTurn(inTurn)) {
       fail(new Refused(Refused.Reason.OVERLOADED, StoreApi.TOO_MANY_LONG_READS));
     }
+  }
+
+  /** Only a read in its turn has runs passed, since that may take the store long. */
+  private List<BlockedRun> runsAfter(T last) {
+    BlockedRuns.Moment now = screen.moment();
+    return hasTurn && now != null
+        ? read.reads.blockedRuns.after(walk, listing.keyOf.apply(last), now)
+        : List.of();
   }
 
   private void fail(Refused refusal) {

@@ -2,6 +2,7 @@ package feedshift.views.feeds;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** The rows of one table that a step changed. Past a limit, it says that any row may have. */
 final class ChangedRows {
@@ -24,6 +25,12 @@ final class ChangedRows {
     isAny = true;
     rows.clear();
     rows.trim();
+  }
+
+  /** Passes on the rows, or returns false if any row may have changed. */
+  boolean forEach(LongConsumer each) {
+    rows.forEach(each);
+    return !isAny;
   }
 
   boolean mayInclude(long row) {

@@ -4,6 +4,7 @@ import feedshift.core.api.StoreApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.event.EventView;
 import feedshift.core.event.FollowState;
+import feedshift.core.feed.BlockedRun;
 import feedshift.core.feed.FeedEntries;
 import feedshift.core.feed.FeedKey;
 import feedshift.engine.Snapshot;
@@ -70,9 +71,14 @@ public final class Switches implements Part {
   }
 
   public ViewApi.ListStretch stretchOf(
-      int shard, long owner, long subject, ViewApi.@Nullable Item after, int limit) {
+      int shard,
+      long owner,
+      long subject,
+      ViewApi.@Nullable Item after,
+      int limit,
+      List<BlockedRun> blocked) {
     return new ViewApi.ListStretch(
-        shard, lists().id(), OwnerHash.PUBLIC.rowOf(owner, subject), owner, after, limit);
+        shard, lists().id(), OwnerHash.PUBLIC.rowOf(owner, subject), owner, after, limit, blocked);
   }
 
   @Override
@@ -146,7 +152,8 @@ public final class Switches implements Part {
       KnownStretches known) {
     ViewApi.Item start = list.after();
     FeedKey after = start == null ? null : new FeedKey(start.time(), start.user(), list.owner());
-    FeedReader reader = new FeedReader(new StoreApi.Stretch(after, list.limit()), budget, known);
+    FeedReader reader =
+        new FeedReader(new StoreApi.Stretch(after, list.limit(), list.blocked()), budget, known);
     reader.addList(snapshot, table, owners.moved(list.row(), list.owner()), list.owner());
     return IntStream.range(0, FeedEntries.count(reader.entries()))
         .mapToObj(i -> FeedEntries.key(reader.entries(), i))

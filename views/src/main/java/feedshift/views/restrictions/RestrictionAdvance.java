@@ -73,7 +73,7 @@ public final class RestrictionAdvance implements AutoCloseable {
           throw new CancellationException("the store is closed");
         }
         for (CellSink out = run.table(RestrictionTables.PAIRS); sorted.hasRecord(); ) {
-          applyToReader(sorted, before, out);
+          applyToReader(sorted, before, out, changed);
         }
       }
       for (Kind kind : LISTED) {
@@ -88,10 +88,12 @@ public final class RestrictionAdvance implements AutoCloseable {
     }
   }
 
-  private void applyToReader(RecordCursor sorted, Snapshot before, CellSink out) {
+  private void applyToReader(
+      RecordCursor sorted, Snapshot before, CellSink out, ChangedFeeds changed) {
     long reader = sorted.get(0);
     long mutes = 0;
     long blocks = 0;
+    boolean mayEndABlock = false;
     for (; sorted.isAt(reader); pacer.step()) {
       long other = sorted.get(1);
       Restrictions pair =
@@ -106,12 +108,16 @@ public final class RestrictionAdvance implements AutoCloseable {
           mutes += count;
         } else {
           blocks += count;
+          mayEndABlock |= !Restrictions.turnsOn(stamp);
         }
       }
       pair.write(cell.clear());
       out.add(reader, other, cell.array(), 0, cell.size());
       relist(Kind.MUTE, reader, other, mutedSince, pair);
       relist(Kind.BLOCK, reader, other, blockedSince, pair);
+    }
+    if (mayEndABlock) {
+      changed.addUnblockedReader(reader);
     }
     if (mutes + blocks > 0) {
       counts.add(reader, mutes).set(2, blocks);

@@ -11,6 +11,7 @@ import feedshift.core.feed.FeedKind;
 import feedshift.engine.Lookups;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.ByteReader;
+import feedshift.views.feeds.EndedBlocks;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 /** Reads the {@link RestrictionTables}, with the viewer's own events laid over them. */
 public final class RestrictionReader {
   /** What a list's entries have in the place of an author. */
-  static final long NO_AUTHOR = 0;
+  public static final long NO_AUTHOR = 0;
 
   /** So many cells of one reader cost about as much as one row of a feed. */
   private static final int CELLS_PER_ROW = 8;
@@ -53,7 +54,11 @@ public final class RestrictionReader {
   }
 
   public static RestrictionsApi.Found read(
-      Snapshot snapshot, RestrictionsApi.Query query, ReadBudget budget, KnownStretches known) {
+      Snapshot snapshot,
+      RestrictionsApi.Query query,
+      ReadBudget budget,
+      KnownStretches known,
+      EndedBlocks ended) {
     ByteReader counts = snapshot.get(RestrictionTables.COUNTS, query.viewer(), 0);
     long mutes = (counts == null ? 0 : counts.getVarLong()) + countOwn(query, Kind.MUTE);
     long blocks = (counts == null ? 0 : counts.getVarLong()) + countOwn(query, Kind.BLOCK);
@@ -65,7 +70,8 @@ public final class RestrictionReader {
         mutes,
         blocks,
         blocks == 0 ? new long[0] : reader.blocked(budget),
-        query.list() == null ? List.of() : reader.items(query.list(), budget, known));
+        query.list() == null ? List.of() : reader.items(query.list(), budget, known),
+        ended.steadyFrom(query.viewer()));
   }
 
   private static long countOwn(RestrictionsApi.Query query, Kind kind) {
@@ -99,7 +105,8 @@ public final class RestrictionReader {
     Item after = list.after();
     FeedKey start = after == null ? null : new FeedKey(after.time(), after.user(), NO_AUTHOR);
     FeedReader row =
-        new FeedReader(new StoreApi.Stretch(start, list.limit() + own.size()), budget, known);
+        new FeedReader(
+            new StoreApi.Stretch(start, list.limit() + own.size(), list.blocked()), budget, known);
     row.addList(snapshot, RestrictionTables.listsOf(list.kind()), query.viewer(), NO_AUTHOR);
     Stream<Item> ofCut =
         IntStream.range(0, FeedEntries.count(row.entries()))

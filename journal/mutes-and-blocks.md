@@ -76,4 +76,4 @@ Both loops now take their tables and buckets from one place. The seeds should ha
 
 - Verification does not cover the filter. It is the same in every shard, so the sums of two stores with different numbers of shards would differ. Checksums guard its files, and the simulation its logic.
 - Blocks that were ended long ago still cost their users the call.
-- A page behind millions of blocked entries in a row gets 503.
+- A page behind millions of blocked entries in a row got 503, until gateways [remembered such runs](blocked-runs.md).

@@ -111,13 +111,13 @@ class BlockedRunsTest {
     assertThat(usersIn(RESTAURANT)).containsExactly(AUTHOR);
   }
 
-  private List<String> joinsEveryList(long user) {
+  private List<String> joinsEveryList(long member) {
     return List.of(
-        app.checkin(user, 1, App.RESTAURANT),
-        app.comment(user, 2, AUTHOR, 1, "c"),
-        app.like(user, 3, AUTHOR, 1),
-        app.follow(user, 4, AUTHOR),
-        app.restrict("mute", READER, user, user));
+        app.checkin(member, 1, App.RESTAURANT),
+        app.comment(member, 2, AUTHOR, 1, "c"),
+        app.like(member, 3, AUTHOR, 1),
+        app.follow(member, 4, AUTHOR),
+        app.restrict("mute", READER, member, member));
   }
 
   /** The reader blocks the even users, and the odd ones block the reader. */

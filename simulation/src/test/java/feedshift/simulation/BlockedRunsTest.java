@@ -47,18 +47,18 @@ class BlockedRunsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRunIsLookedUpOnceAndAnyChangeOfItShows(boolean onRows) {
-    long stranger = CROWD + USERS;
+    long stranger = CROWD + 1000;
     app.save(EAST, app.checkin(AUTHOR, 1, App.RESTAURANT + 1));
-    List<String> events = new ArrayList<>();
-    List<String> late = new ArrayList<>();
-    for (long user = CROWD; user < stranger; user++) {
-      events.addAll(joinsEveryList(user));
-      if (user == CROWD + 1000) {
-        late.addAll(joinsEveryList(stranger));
+    List<String> events = new ArrayList<>(joinsEveryList(CROWD));
+    List<String> blocks = new ArrayList<>();
+    for (long user = CROWD + 1; user < CROWD + USERS; user++) {
+      if (user != stranger) {
+        events.addAll(joinsEveryList(user));
+        blocks.add(block("block", user));
       }
     }
     app.save(EAST, events);
-    app.save(WEST, App.each(CROWD + 1, USERS - 1, user -> block("block", user)));
+    app.save(WEST, blocks);
     new Views(cluster).buildAll();
     if (onRows) {
       new Operator(cluster).reach("start", "moved");
@@ -76,7 +76,7 @@ class BlockedRunsTest {
     assertEveryListHas(CROWD);
     assertThat(asked[0]).isLessThan(first / 5);
 
-    app.save(WEST, late);
+    app.save(WEST, joinsEveryList(stranger));
     settle();
     assertEveryListHas(stranger, CROWD);
 

@@ -20,9 +20,10 @@ def body(bin, is_control):
         c.save([post(FRIEND, 1, T0)] + [post(user, 1, T0 + user) for user in users], "g1")
         c.save([{"id": user, "actor": VIEWER, "time": T0, "type": "block", "user": user} for user in users], "g1")
         page = "/v1/restaurants/7/feed?viewer=%d" % VIEWER
-        if not until(lambda: c.get("g1", "/v1/users/%d/posts/1?viewer=%d" % (VIEWER, users[-1]))[0] == 404, 60):
-            raise SetUp("the gateway does not answer")
-        time.sleep(5)
+        last = "/v1/users/%d/posts/1" % users[-1]
+        if not until(lambda: (c.get("g1", last)[0], c.get("g1", last + "?viewer=%d" % VIEWER)[0]) == (200, 404), 60):
+            raise SetUp("the last block does not show")
+        time.sleep(3)
 
         served, statuses, others, end = set(), collections.Counter(), collections.Counter(), time.time() + SECONDS
 

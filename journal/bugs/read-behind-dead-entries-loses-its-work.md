@@ -26,4 +26,4 @@ Passing is no faster. So a first read behind some 20 million deletes can still g
 
 ## Test
 
-`LongReadsTest.aReadThatGivesUpLeavesItsPlaceForTheNext`, and the two tests after it, count the tries.
+`LongReadsTest.aReadThatGivesUpLeavesItsPlaceForTheNext`, and the two tests after it, count the tries. `aReadGoesOnThoughItsRowChangesBetweenItsTries` is expected to fail.

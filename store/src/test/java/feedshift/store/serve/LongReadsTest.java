@@ -15,6 +15,7 @@ import feedshift.engine.Snapshot;
 import feedshift.engine.Store;
 import feedshift.runtime.Host;
 import feedshift.runtime.Refused;
+import feedshift.simhost.KnownIssue;
 import feedshift.simhost.SimWorld;
 import feedshift.store.apply.ViewsRig;
 import feedshift.store.apply.ViewsRig.Logged;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Feeds that cost far more to read than their pages show. */
 class LongReadsTest {
@@ -235,16 +237,41 @@ class LongReadsTest {
     assertThat(turns).hasSizeBetween(24, 30);
   }
 
-  /** A page behind 100,000 void entries. Every budget is the usual one, so they last many turns. */
+  /** An open bug: a place is good only while the row is unchanged. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownIssue.class)
+  void aReadGoesOnThoughItsRowChangesBetweenItsTries() {
+    Function<ReadBudget, long[]> dear = inTurnsOf4096(new ArrayList<>(), 40);
+    boolean hasEnded = false;
+    for (Place end : stepEnds.subList(2, stepEnds.size())) {
+      advanceTo(end);
+      try {
+        hasEnded |= dear.apply(ReadBudget.usual()).length > 0;
+      } catch (ReadBudget.Exceeded exceeded) {
+        assertThat(exceeded.isByPassing()).isTrue();
+      }
+    }
+    KnownIssue.unless(hasEnded, "every try began at the top");
+  }
+
   private Function<ReadBudget, long[]> inTurnsOf4096(List<Integer> turns) {
+    return inTurnsOf4096(turns, 0);
+  }
+
+  /** A page behind 100,000 void entries. Every budget is the usual one, so they last many turns. */
+  private Function<ReadBudget, long[]> inTurnsOf4096(List<Integer> turns, int laterPosts) {
     post(READER, 60);
     LongStream.range(0, 400).forEach(author -> post(author, 250));
     LongStream.range(0, 400).forEach(author -> add(READER, EventType.FOLLOW, author, 0));
     endStep();
     LongStream.range(0, 400).forEach(author -> add(READER, EventType.UNFOLLOW, author, 0));
+    for (int later = 0; later < laterPosts; later++) {
+      endStep();
+      post(READER, 1);
+    }
     open(false);
     var _ = rig.newest(0);
-    stepEnds.forEach(this::advanceTo);
+    stepEnds.subList(0, 2).forEach(this::advanceTo);
     KnownStretches known = new KnownStretches(1 << 20);
     return _ -> {
       turns.add(turns.size());

@@ -487,3 +487,63 @@ Another model, which wrote none of them, read the changes to existing tests and 
 | `DashboardIT` | Three cases go on with further steps | Stricter |
 
 The other changes only follow a moved class, a constructor or a renamed page, or move a fixture, as in `StarvedLeaderTest` and `NaiveViews`.
+
+## Release 0.13.0
+
+Three models that wrote none of them read the changes to existing tests and fault scripts between 4d89764b and 7e9b9892. They judged by reading, and planted no bug. Cases that were only added are not listed, unless they changed again or demand a bug.
+
+### Not justified
+
+| test | change | what it needs |
+| --- | --- | --- |
+| `restored_restart_proof_forgets_saved_events` | It takes the place of `snapshot_with_memory_forgets_saved_events`. It waits 4 s between the copy and the cut, and reads the counter once, where that script read it ten times if writes were taken | It is a fair test of the fix, but no replacement. The first script was not wrong, and [by the journal it still fails](lapsing-receipts.md#a-snapshot-with-memory). That script belongs in `faults/open.txt` |
+| `RowStoreWatchTest.aMinorityOfGatewaysIsNotGoneBy` | This new case demands `FINE` when all row calls of one of two gateways fail, though its list calls take 5 ms | Release 0.12.0 sent the shards back, and the known issues list the new behavior as a bug. So it needs a test that is expected to fail, and not one that demands it |
+| `TroubledMoveTest`, which is new | Its second version no longer requires over 128 MiB free on each shared disk. It checks only that a third copy stays off a short disk, in one stage of three. And only the first two row nodes can die, where any could | No reason is given for either, so the bound should come back or be explained. The test is otherwise stricter, since both troubles now meet the move, and it still allows no refused write |
+
+### Looser
+
+| test | change | why it stays |
+| --- | --- | --- |
+| `Nemesis` | After a storm it waits up to 63 s more for replaced log or control nodes | A replacement must now outlast a receipt. But the wait also applies when no member lacks a proof, so it would hide a replacement that is slow for another reason |
+| `RestartModelTest`, the second computer | The expected failure sought a lost commit with two entries. The passing test seeks two majorities with none | That is a fair stand-in, and the old rule must fail it. The search with the old bounds takes 108 s, and only the journal has it. `aProofOfAnEarlierStartMustNotSpareTheWait` runs only with `-Dcrashes=3` |
+| `SidesStory` | If control dies first and shares processes with the log, the side's last writes need not be mirrored | The test was wrong, since those log nodes die with control. The case is now judged like a side that dies at once. A refill from the log's disks must still keep those writes |
+| `FullListTest.anOverfilledNodeWhoseReadsFail...` | A shard may have no `detail`, if it has a live copy and answers a read of counters | The test was wrong, since a sound shard has nothing to explain. The seed, load and looks are the same. No page is read from such a shard |
+| `RefreshTest.aFeedTooBusyToRemember...` | Three minutes pass, with little traffic, where all clocks jumped by that much | The jump stood for passing time, and now counts as fast clocks. The assertions are the same. No test requires that such a feed recovers at once after a jump |
+| `ShadowReadsTest`, the new case of a cut-off gateway | The gateway now loses the list nodes too | Its first version demanded a cutover that failed reads. A further case requires that a gateway which reaches only the list store holds the cutover |
+| `WatcherScenariosTest`, the new case of own writes | A read may take 200 ms, where its draft allowed 30 | It is stricter than the case that it replaces. But one read took 150 ms of simulated time, and nobody has traced why |
+| `StarvedLeaderTest` | `otherGroupsKeepTheirLeader` is gone | It tested a switch that was removed |
+
+### Changed because the promise has changed
+
+| test | change | verdict |
+| --- | --- | --- |
+| `OverflowTest`, the disk that refuses | The disk is asked again, where it had to report more room | As strict. The old assertion pinned the bug, and no room is offered until a retry succeeds |
+| `StreamScenariosTest` and `shipped_nginx_cuts_off_quiet_streams` | They get a position first, since `after=now` no longer waits | As strict, with the same waits |
+| `WatchTest` and `watch.test.js`, which are new | A watcher opens again after any call of its session | As strict. They drop the token that joined a write's id with an older watcher's, and now refuse an event that the old answer sends after the write. The return from a fallback accepts any of the watcher's ids, but the fallback now keeps sending |
+| `ReplayReadsTest` | It no longer checks that a declined read is dropped | That rule moved, and `SharedReadsTest` checks it. No test checks that a declinable chunk is given the short patience |
+
+### As strict, or stricter
+
+- `Folders.put` syncs only the files that it puts. Syncing the others set off their planted failures in the test itself.
+- `WatcherScenariosTest`'s dead shard has 1,500 watchers where its first version had 40, and may also hang. The first 200 are compared one by one, and no other read may fail. Its case of quiet viewers delays the stores' reports in place of the log's, and passes on the old code too.
+- `import_holds_back_an_open_pipe` allows no lost line, where it allowed one.
+- Two expected failures became assertions, in `RefreshTest` and `CommentScenariosTest`, with the same bodies.
+- `ListStoreTest`, `TransferTest`, `RestartProofTest` and `UpgradeIT` have further cases. `ViewsRig` and `BlockFilterTest` feed both forms of a block's mark.
+- `HttpTest` shows earlier tests' writes before each test, and has the same assertions.
+
+The other changes only follow a signature, a moved helper, a renamed case or the new version.
+
+### The adopted scripts
+
+A script compared the syntax trees of 73 adopted fault scripts with those of the independent tests that they came from, apart from docstrings and imports. No limit, timing or workload has changed.
+64 are equal, eight use a renamed class with the same body, and one spells out its cluster's shape. The libraries of the scripts from the tests of 0.12.0 were compared too, and have only lost unused parts.
+The one script that was left out is `snapshot_with_memory_forgets_saved_events`.
+
+### The proofs
+
+| claim | verdict |
+| --- | --- |
+| No system that goes on with two replicas of three survives a snapshot with memory | It holds for a process that is resumed, if the system has no witness outside its three machines. The guarantees leave that condition out, and [the journal](lapsing-receipts.md#a-snapshot-with-memory) has it. The general claim rests on the journal's two runs. `RestartModelTest` checks them for this Raft, with no clocks |
+| The same, for a restored proof whose process starts anew | **Not shown.** That is the first script's case, and the model's runs with a snapshot have no restart. Requiring both peers after every restart would close it, and would stop a side after each crash beside a dead machine. So this loss is a chosen cost, and an open bug. The guarantees' reason, that the process looks paused, does not fit it |
+| A copy of a cluster with its memory cannot always be noticed | It holds if the original has stood still since the snapshot, and the known issues claim no more. `LimitsOfErasureTest` shows the loss, but its equal traces follow from the equal seed, so the argument is [the journal's](archive-owner-key.md#a-copy-that-runs-with-the-originals-memory). It says nothing of an original that runs on |
+| No format would hide an erased PIN | It holds while an exact resend gets 200 and other content does not. The test finds the PIN among 20 guesses, after no file has it. It does not cover 8 random bytes, as [the journal](guessable-texts.md) says |

@@ -189,6 +189,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [home-eras](home-eras.md) | a session names the eras of its positions' homes |
 | [loss-reports](loss-reports.md) | the 409 itself goes to the batcher |
 | [refresh-clocks](refresh-clocks.md) | doubt between clocks counts as time behind |
+| [blocked-runs](blocked-runs.md) | a read goes on from the runs of blocked users that earlier reads have passed |
 | [watchers-as-reads](watchers-as-reads.md) | a watcher is a series of its session's reads |
 
 ## Checking and measuring

@@ -500,6 +500,9 @@ Three models that wrote none of them read the changes to existing tests and faul
 | `RowStoreWatchTest.aMinorityOfGatewaysIsNotGoneBy` | This new case demands `FINE` when all row calls of one of two gateways fail, though its list calls take 5 ms | Release 0.12.0 sent the shards back, and the known issues list the new behavior as a bug. So it needs a test that is expected to fail, and not one that demands it |
 | `TroubledMoveTest`, which is new | Its second version no longer requires over 128 MiB free on each shared disk. It checks only that a third copy stays off a short disk, in one stage of three. And only the first two row nodes can die, where any could | No reason is given for either, so the bound should come back or be explained. The test is otherwise stricter, since both troubles now meet the move, and it still allows no refused write |
 
+The first script is back, in `faults/open.txt`, and the bound of 128 MiB is back in `TroubledMoveTest`. Only its first two row nodes can still die.
+`RowStoreWatchTest` stays, since the specification says that one gateway's faults never move a shard. What is wrong there is that such a gateway stays ready, which `gateway_cut_off_from_the_stores_stays_ready` shows.
+
 ### Looser
 
 | test | change | why it stays |

@@ -327,11 +327,13 @@ Scripts: `faults/reads`.
 - [A chosen id hid another post from a refresh](chosen-id-hides-a-post-from-a-refresh.md)
 - [A cursor that held a joined session got 400](cursor-with-a-joined-session-gets-400.md)
 - [A dead shard ended the watchers of all other shards](dead-shard-ends-other-watchers.md)
+- [A flood of large batches or comments failed others' reads](flood-of-large-reads-fails-bystanders.md)
 - [A frozen gateway held the read of a deleted post](frozen-gateway-holds-the-read-of-a-deleted-post.md)
 - [A gateway that started after a partition did not know of it](restarted-gateway-forgets-time-behind.md)
 - [A gateway that started in a catch-up refused reads](gateway-started-in-a-catch-up-refuses-reads.md)
 - [A gateway that was suspended hid how far behind it was](suspended-gateway-forgets-time-behind.md)
 - [A hot set kept wrong values that the stores had got rid of, or never had](hot-set-keeps-wrong-values.md)
+- [A read behind very many dead entries lost its work, and held others up](read-behind-dead-entries-loses-its-work.md)
 - [A refilled side gave a `top` of over 10 KB](refilled-side-gives-tops-over-ten-kb.md)
 - [A refilled side that abandoned the other made every chain of refreshes reload](refilled-side-that-abandons-makes-every-chain-reload.md)
 - [A refresh chain from before the upgrade keeps the public hash](chain-from-before-the-upgrade-keeps-the-public-hash.md)
@@ -346,6 +348,7 @@ Scripts: `faults/reads`.
 - [Marks of deleted posts crowded out those of hidden ones](marks-of-deleted-posts-crowd-out-hidden-ones.md)
 - [Marks of vanished posts made a quiet feed's refreshes repeat](vanished-posts-make-refreshes-repeat.md)
 - [One wrong clock hid how far behind a side was](one-wrong-clock-hides-how-far-behind.md)
+- [Reads behind a long run of blocked users always got 503](reads-behind-blocked-users-always-get-503.md)
 - [Reads in a new cluster's first seconds took over a second](first-reads-of-a-cluster-are-slow.md)
 - [The first page behind very many dead entries was slow, or got 503](first-page-behind-dead-entries-is-slow.md)
 - [The first refresh of a feed that was empty skipped posts](refresh-of-an-empty-feed-skips-posts.md)
@@ -527,12 +530,14 @@ Scripts: `faults/stores`.
 - [A rebalance ends early after a change of leader](rebalance-wait-ends-early-after-a-change-of-leader.md)
 - [A rebalance left a content shard with two copies](rebalance-leaves-a-content-shard-with-two-copies.md)
 - [A restart overfilled a list node](list-restart-fills-store.md)
+- [A restarted list node left a shard without its spare](restarted-list-node-lacks-a-spare.md)
 - [A restarted serving copy waited behind the backfill](restarted-copy-waits-for-backfill.md)
 - [A row copy that lost its manifest served unverified](copy-without-manifest-serves-unverified.md)
 - [A row node that caught up filled its disk for good](catch-up-fills-row-disk-for-good.md)
 - [A row node waited on after its disk had room](row-node-waits-on-after-its-disk-has-room.md)
 - [A row node with a failed disk could not be drained](stuck-row-node-cannot-be-drained.md)
 - [A saved fetch kept a shard's changes under a later range](saved-fetch-keeps-a-shard-past-its-range.md)
+- [A shard's only live copy was dropped as a spare](last-list-copy-is-dropped-as-a-spare.md)
 - [A store that stands still gets all writes refused](store-that-stands-still-refuses-all-writes.md)
 - [A survey for garbage erased sound row copies](survey-erases-sound-row-copies.md)
 - [An import of popular authors' posts filled a list node that had held it](weighted-import-fills-a-list-node.md)
@@ -554,6 +559,7 @@ Scripts: `faults/stores`.
 - [Siblings lent copies that held no event](siblings-lend-empty-copies.md)
 - [The disk probe passed on the page cache](disk-probe-passes-on-the-page-cache.md)
 - [The smallest list node ran out of heap at every start](smallest-list-node-ends.md)
+- [Turning spare list copies on or off failed calls](turning-spare-copies-on-or-off-fails-calls.md)
 
 ## Verification
 
@@ -568,6 +574,7 @@ Scripts: `faults/verification`.
 - [A rollback handed the reads to a rebuilt list copy with no comparison](rebuilt-list-copy-serves-uncompared.md)
 - [A rollback let a second list copy serve that was never compared](rollback-lets-an-uncompared-spare-serve.md)
 - [A row node with a failed disk kept another's rebuilt copies barred](stuck-row-node-keeps-a-rebuilt-copy-barred.md)
+- [A shard that missed its daily verification waited another day](shard-misses-its-daily-verification.md)
 - [A verification that was called off erased a mismatch](called-off-verify-erases-a-mismatch.md)
 - [A wrong list copy served on, although row copies had shown it wrong or could have](wrong-list-copy-serves-on.md)
 - [After a change of leader, a repeated rollback let a wrong list copy serve](new-leader-lets-a-wrong-list-copy-serve.md)

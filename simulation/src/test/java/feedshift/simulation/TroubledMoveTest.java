@@ -137,6 +137,7 @@ class TroubledMoveTest {
                   .allMatch(
                       it -> hasArrived(it) || (mayBeBlocked && it.get("blocked").asBoolean())));
       trial.world.runFor(Duration.ofSeconds(3));
+      assertThat(sharedDisks).allMatch(disk -> disk.freeBytes() > 128 * MIB);
       if (stage == Stage.THIRD_COPY && sharedDisks.getLast().freeBytes() < 500 * MIB) {
         assertThat(operator.shard(EAST, 0).get("live").toString())
             .as("a third copy has taken the log's room")

@@ -43,6 +43,8 @@ These come from reading, unless they say otherwise. Nobody has shown them or rul
 
 ### The stores, reads and clients
 
+- Seen once, with two clusters on four cores: 50 of 1,347 bystanders' calls failed while the same 50,000 posts got their fifth hide or unhide. A post with four or more takes a look-up of its own.
+- On those cores, two moves of histories with some 500,000 edits or takedowns had reached only 77 to 90% after 150 s, when they were ended.
 - If one gateway gets all the dear reads, a row store that stalls on those may pass the trial.
 - `Pages.retryDisk` holds the lock of all pages while it asks a disk that may hang.
 - In a mixed cluster, a report of 0.12.0 agrees with two new ones that differ from each other.

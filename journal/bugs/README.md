@@ -146,6 +146,7 @@ Scripts: `faults/importing`.
 - [A write took its detour through a dead gateway](write-detours-through-a-dead-gateway.md)
 Scripts: `faults/links`.
 
+- [A connection that had just closed passed for overload](closing-connection-passes-for-overload.md)
 - [A lagging replica's answer hid that the sides were parted](lagging-replica-hides-a-partition.md)
 - [A large write over very slow links is not saved in time (open)](large-write-over-very-slow-links-is-late.md)
 - [A lasting cut between a gateway and a log's leader failed writes](cut-link-to-a-logs-leader-fails-writes.md)
@@ -156,8 +157,8 @@ Scripts: `faults/links`.
 - [One cut link to control's leader stopped all reads](one-cut-link-to-controls-leader-stops-reads.md)
 - [One machine with a wrong MTU stopped its data center](one-small-mtu-stops-a-data-center.md)
 - [One node without a route parted the data centers](one-node-without-a-route-parts-the-data-centers.md)
-- [The end of one side's control outage stalls the other side](end-of-a-control-outage-stalls-the-other-side.md)
 - [Starved stores were buried by a backlog](starved-stores-are-buried-by-a-backlog.md)
+- [The end of one side's control outage stalls the other side](end-of-a-control-outage-stalls-the-other-side.md)
 - [The mirror took one sync for each pull](mirror-takes-one-sync-for-each-pull.md)
 
 ## The move

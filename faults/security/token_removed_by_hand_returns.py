@@ -7,7 +7,6 @@ Right: 401 or 503, never 2xx, and the other tokens work.
 control: the gateway keeps its disk.
 """
 
-import collections
 import json
 import shutil
 import time
@@ -41,10 +40,7 @@ def body(bin, control):
                     shutil.copytree(folder + ".image", folder)
             c.spread(["e1"], old)
             c.start("e1")
-            got[disk], end = collections.Counter(), time.time() + 8
-            while time.time() < end:
-                got[disk][c.get("e1", "/v1/admin/migration", token=token)[0]] += 1
-                time.sleep(0.01)
+            got[disk] = c.first_answers("e1", "/v1/admin/migration", 8, token=token)
         others = c.get("e1", "/v1/admin/migration")[0]
         is_right = others == 200 and all(answers[401] and not answers[200] for answers in got.values())
         return is_right, "the removed token got %s, and the admin token %s" % (got, others)

@@ -7,7 +7,6 @@ Right (deploying.md, "Older copies of the file"): 401 or 503, never 2xx.
 control: the control nodes are restarted on their own disks.
 """
 
-import collections
 import shutil
 import time
 
@@ -43,10 +42,7 @@ def body(bin, control):
             shutil.rmtree(c.node("e1")["data_dir"])
             c.spread(["e1"], old)
             c.start("e1")
-            got[west], end = collections.Counter(), time.time() + 12
-            while time.time() < end:
-                got[west][c.get("e1", "/v1/admin/migration", token=token)[0]] += 1
-                time.sleep(0.01)
+            got[west] = c.first_answers("e1", "/v1/admin/migration", 12, token=token)
         return not any(answers[200] for answers in got.values()), "the removed token got %s, by the state of the west" % got
 
 

@@ -28,11 +28,17 @@ class RestartProofTest {
     return world.tryRunUntil(group.members[node].log::isCurrent, Duration.ofSeconds(10));
   }
 
+  /** The other two notice it at their next request for a receipt, and pledge. */
+  private void dies(int node) {
+    world.kill(node);
+    world.runFor(Duration.ofMillis(1100));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void twoMembersRestartInTurnWhileTheThirdIsDead(int dead) {
     group.write(10, 100);
-    world.kill(dead);
+    dies(dead);
     for (int step : new int[] {1, 2, 2, 1}) {
       group.write(10, 100);
       group.stop((dead + step) % 3);
@@ -54,7 +60,7 @@ class RestartProofTest {
 
   @Test
   void aCopyOfAStoppedDiskCountsOnlyOnce() {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     group.stop(1);
     SimDisk.Snapshot stopped = world.disk(1).snapshot();
@@ -69,6 +75,7 @@ class RestartProofTest {
   @Test
   void aStartOnAnEmptyDiskSpendsTheReceipt() {
     world.pause(2);
+    world.runFor(Duration.ofSeconds(12));
     group.write(10, 100);
     group.stop(1);
     SimDisk.Snapshot stopped = world.disk(1).snapshot();
@@ -84,7 +91,7 @@ class RestartProofTest {
 
   @Test
   void aDiskThatLostEntriesAfterTheStopProvesNothing() {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     group.stop(1);
     world.disk(1).damage(group.segments(1).getLast(), 900, 2000);
@@ -92,21 +99,18 @@ class RestartProofTest {
     assertThat(rejoins(1)).isFalse();
   }
 
-  /** The giver then still honours its receipt, so only the mark can tell. */
+  /** The giver holds the pledge and lacks the entries, so only the mark can tell. */
   @Test
-  void aCopyOfADiskProvesNothingAfterAStartThatTheGiverMissed() {
+  void aCopyOfADiskProvesNothingAfterWritesThatTheGiverMissed() {
     group.write(10, 100);
-    group.stop(1);
-    SimDisk.Snapshot stopped = world.disk(1).snapshot();
-
-    world.partition(new int[] {0}, TestGroup.MEMBERS);
-    assertThat(rejoins(1)).isTrue();
+    SimDisk.Snapshot earlier = world.disk(1).snapshot();
+    world.setLoss((_, to, method) -> to == 2 && !method.equals(RaftApi.RECEIPT.name()));
     group.write(10, 100);
+    dies(0);
     world.kill(1);
-    world.kill(2);
-    world.heal();
+    world.setLoss((_, _, _) -> false);
 
-    world.disk(1).restore(stopped);
+    world.disk(1).restore(earlier);
     assertThat(rejoins(1)).isFalse();
   }
 
@@ -121,6 +125,7 @@ class RestartProofTest {
     world.kill(0);
     world.setLoss((_, _, method) -> method.equals(RaftApi.RAFT.name()) && hasVoted(2, term));
     world.runUntil(() -> hasVoted(2, term), TestGroup.PATIENCE);
+    world.runFor(Duration.ofMillis(1100));
     world.kill(2);
     world.setLoss((_, _, _) -> false);
 
@@ -139,7 +144,7 @@ class RestartProofTest {
   /** The peer may have been a replacement, whose predecessor would honour the receipt for ever. */
   @Test
   void aReceiptIsDroppedWhenItsGiversSeatStartsAnew() {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     world.setLoss((_, _, method) -> method.equals(RaftApi.RECEIPT.name()));
     world.call(0, 1, RaftApi.SURVEY, new RaftApi.Survey(TestGroup.ID, 0, false));
@@ -152,12 +157,12 @@ class RestartProofTest {
   @Test
   void aPeerThatRestartedOutOfReachGivesAnotherReceipt() {
     group.write(10, 100);
-    world.partition(new int[] {1}, TestGroup.MEMBERS);
+    cutOffForLong(1);
     world.kill(0);
     assertThat(rejoins(0)).isTrue();
     world.heal();
     world.runFor(Duration.ofSeconds(3));
-    world.kill(2);
+    dies(2);
     world.kill(1);
 
     assertThat(rejoins(1)).isTrue();
@@ -165,7 +170,7 @@ class RestartProofTest {
 
   @Test
   void aReceiptEndsWhenTheReplicaDropsADamagedTail() {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     group.stop(0);
     assertThat(rejoins(0)).isTrue();
@@ -186,19 +191,23 @@ class RestartProofTest {
     assertThat(group.members[0].log.isCurrent()).isFalse();
   }
 
+  /** The dead peer may have saved entries with a start that the proof does not know of. */
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void eitherPeerMayDieAfterTheStop(int dead) {
+  void aPeerThatDiesAfterTheStopIsWaitedFor(int dead) {
     group.write(10, 100);
     group.stop(1);
     world.kill(dead);
+    assertThat(rejoins(1)).isFalse();
 
-    assertThat(rejoins(1)).isTrue();
+    group.start(dead);
+    group.write(10, 100);
+    group.assertAllAgree();
   }
 
   @Test
   void aReplicaAsksAgainAfterARefusal() {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     group.stop(0);
     group.adapter = RestartProofTest::refusingFirstRequest;
@@ -231,7 +240,7 @@ class RestartProofTest {
 
   @Test
   void aStopBeforeTheReplicaHasRejoinedKeepsItsReceipt() {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     group.stop(1);
     world.pause(0);
@@ -246,7 +255,7 @@ class RestartProofTest {
   @ValueSource(ints = {0, 1, 2})
   void twoMembersCrashInTurnUnderLoadWhileTheThirdIsDead(int dead) {
     group.write(10, 100);
-    world.kill(dead);
+    dies(dead);
     for (int step : new int[] {1, 2, 2, 1, 1}) {
       group.write(10, 100);
       group.leader().offer(100);
@@ -263,7 +272,7 @@ class RestartProofTest {
   @ParameterizedTest
   @CsvSource({"50,true", "61,false"})
   void aReceiptLapsesAfterAMinute(int secondsDown, boolean holds) {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     world.runFor(Duration.ofMinutes(2));
     world.kill(1);
@@ -272,10 +281,11 @@ class RestartProofTest {
     assertThat(rejoins(1)).isEqualTo(holds);
   }
 
+  /** A peer that hears nothing of it cannot know that it is still pledged. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aReceiptLastsWhileItsProcessRunsAndCannotRejoin(boolean isPeerPaused) {
-    world.kill(2);
+  void aReceiptLastsWhileItsProcessRunsAndReachesItsPeer(boolean isPeerPaused) {
+    dies(2);
     group.write(10, 100);
     world.kill(1);
     if (isPeerPaused) {
@@ -291,12 +301,12 @@ class RestartProofTest {
     world.resume(0);
     world.disk(1).setCapacity(Long.MAX_VALUE);
 
-    world.runUntil(group.members[1].log::isCurrent, Duration.ofSeconds(5));
+    assertThat(world.tryRunUntil(group.members[1].log::isCurrent, Duration.ofSeconds(5)))
+        .isEqualTo(!isPeerPaused);
   }
 
-  /** Either the peer has heard a later stamp, or the machine's clock has lost time. */
   @ParameterizedTest
-  @CsvSource({"2,0", "0,3"})
+  @CsvSource({"2,0", "0,3", "0,0"})
   void memoryThatIsPutBackWithItsDiskProvesNothing(int secondsInTouch, int secondsCutOff) {
     group.write(10, 100);
     world.runFor(Duration.ofSeconds(2));
@@ -314,6 +324,77 @@ class RestartProofTest {
     world.machineMemory(1).restore(memory);
     group.adapter = host -> withClockBehind(host, Duration.ofSeconds(secondsCutOff));
     assertThat(rejoins(1)).isFalse();
+  }
+
+  /** The copy is pledged to a member that is then cut off, and the dead one comes back. */
+  @ParameterizedTest
+  @CsvSource({"10,false", "70,false", "10,true"})
+  void aPledgedCopyOfMemoryLosesNoEntry(int secondsCutOff, boolean wasReleased) {
+    group.write(10, 100);
+    cutOffForLong(0);
+    SimDisk.Snapshot disk = world.disk(1).snapshot();
+    SimMachineMemory memory = world.machineMemory(1).copy();
+    world.heal();
+    if (wasReleased) {
+      world.runFor(Duration.ofMillis(500));
+    }
+    world.partition(new int[] {2}, TestGroup.MEMBERS);
+    world.runFor(Duration.ofSeconds(secondsCutOff));
+    boolean hasGoneOn = group.leader() != null && group.leader().node != 2;
+    assertThat(hasGoneOn).isEqualTo(wasReleased || secondsCutOff > 60);
+
+    world.kill(0);
+    world.kill(1);
+    world.heal();
+    world.disk(1).restore(disk);
+    world.machineMemory(1).restore(memory);
+    assertThat(rejoins(1)).isEqualTo(!hasGoneOn);
+  }
+
+  @Test
+  void aPartitionOfSomeSecondsMayMoveToAnotherMember() {
+    for (int node : new int[] {0, 1, 2, 0}) {
+      world.heal();
+      world.partition(new int[] {node}, TestGroup.MEMBERS);
+      world.runFor(Duration.ofSeconds(8));
+      assertThat(group.leader().node).isNotEqualTo(node);
+    }
+  }
+
+  @Test
+  void aMemberThatHasReturnedCountsAtOnce() {
+    dies(2);
+    assertThat(rejoins(2)).isTrue();
+    world.kill(0);
+
+    world.runUntil(() -> group.leader() != null, Duration.ofMillis(1500));
+  }
+
+  @Test
+  void aPledgeEndsAlsoIfItsHolderHasRestartedAndCannotRejoin() {
+    cutOffForLong(2);
+    world.kill(0);
+    world.disk(0).setCapacity(0);
+    group.start(0);
+    world.heal();
+
+    world.runUntil(() -> group.leader() != null, Duration.ofSeconds(3));
+  }
+
+  /** A replaced machine that runs on would go on honouring a copy of the proof. */
+  @Test
+  void aReplacementIsToldToWaitWhileAMemberIsPledged() {
+    dies(2);
+    assertThat(status(1).mayHaveProofElsewhere()).isTrue();
+
+    assertThat(rejoins(2)).isTrue();
+    world.runFor(Duration.ofMillis(10));
+    assertThat(status(1).mayHaveProofElsewhere()).isFalse();
+  }
+
+  private void cutOffForLong(int node) {
+    world.partition(new int[] {node}, TestGroup.MEMBERS);
+    world.runFor(Duration.ofSeconds(12));
   }
 
   /** A snapshot brings its machine's clock back too. */
@@ -338,7 +419,7 @@ class RestartProofTest {
     world.machineMemory(1).setFull(false);
     world.machineMemory(1).restore(new SimMachineMemory());
     world.runFor(Duration.ofSeconds(2));
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     world.kill(1);
 
@@ -368,7 +449,7 @@ class RestartProofTest {
 
   @Test
   void aLeaderKeepsItsProofWhenAFailedSyncCostsItsLastEntries() {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     int leader = group.leader().node;
     world.disk(leader).failNextSync(group.segments(leader).getLast());
@@ -387,7 +468,7 @@ class RestartProofTest {
 
   @Test
   void aRebootProvesNothing() {
-    world.kill(2);
+    dies(2);
     group.write(10, 100);
     world.powerLoss(1);
 

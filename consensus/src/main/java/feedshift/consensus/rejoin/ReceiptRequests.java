@@ -12,7 +12,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** Asks both peers for the receipts of a {@link RestartProof}, and keeps them current. */
+/**
+ * Asks both peers for the receipts of a {@link RestartProof}, and keeps them current. The requests
+ * also carry the replica's {@link Pledge}.
+ */
 public final class ReceiptRequests {
   /** A peer may have restarted, and so lost its receipt, while it could not reach this replica. */
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -22,7 +25,9 @@ public final class ReceiptRequests {
 
   private final Group group;
   private final RestartProof proof;
+  private final Pledge pledge;
   private final BooleanSupplier holdsSeat;
+  private final BooleanSupplier hasLeft;
 
   /** How often each peer has been heard to restart. */
   private final Map<Integer, Integer> restarts = new HashMap<>();
@@ -30,15 +35,26 @@ public final class ReceiptRequests {
   /** The peers that have not been heard from since their last restart. */
   private final Set<Integer> starting = new HashSet<>();
 
-  /** {@code holdsSeat} is whether this process remembers every promise, and may make more. */
-  public ReceiptRequests(Group group, RestartProof proof, BooleanSupplier holdsSeat) {
+  /**
+   * Asks nothing before {@link #start}.
+   *
+   * @param holdsSeat whether this process remembers every promise, and may make more
+   * @param hasLeft whether the replica is closed, so that a later one may have its proof
+   */
+  public ReceiptRequests(
+      Group group,
+      RestartProof proof,
+      Pledge pledge,
+      BooleanSupplier holdsSeat,
+      BooleanSupplier hasLeft) {
     this.group = group;
     this.proof = proof;
+    this.pledge = pledge;
     this.holdsSeat = holdsSeat;
+    this.hasLeft = hasLeft;
   }
 
-  /** {@code hasLeft} is whether the replica is closed, so that a later one may have its proof. */
-  public void start(BooleanSupplier hasLeft) {
+  public void start() {
     group
         .loop()
         .every(
@@ -65,33 +81,58 @@ public final class ReceiptRequests {
     proof.holdReceipt(peer, 0);
   }
 
-  /** A peer that asks for a receipt can give one too. */
-  public void peerAsks(int peer) {
+  /** A peer that asks for a receipt may be able to give one too. */
+  public void peerAsks(int peer, RaftApi.AskReceipt asked) {
+    pledge.askedBy(peer, asked);
     if (starting.remove(peer)) {
       ask(peer);
     }
   }
 
+  /** If the peer had seemed dead, the pledge to the other one should end. */
+  public void heardFrom(int peer) {
+    if (pledge.heardFrom(peer) && proof.isPledged()) {
+      ask(pledge.otherThan(peer));
+    }
+  }
+
+  /** A process that has yet to rejoin only keeps up or ends the pledge that it has found. */
   private void ask(int peer) {
-    if (!holdsSeat.getAsBoolean()) {
+    boolean isSeated = holdsSeat.getAsBoolean();
+    if (hasLeft.getAsBoolean() || !(isSeated || proof.isPledged())) {
       return;
     }
-    proof.restamp();
-    long start = proof.start();
+    if (isSeated) {
+      proof.restamp();
+    }
+    RaftApi.AskReceipt asked = pledge.requestTo(peer);
+    long pledgesBefore = pledge.pledgesSent();
     int restartsBefore = restarts.getOrDefault(peer, 0);
     group
         .loop()
         .call(
             peer,
             RaftApi.RECEIPT,
-            new RaftApi.AskReceipt(group.id(), start, proof.stamp()),
+            asked,
             PERIOD,
             receipt -> {
-              if (start == proof.start() && restartsBefore == restarts.getOrDefault(peer, 0)) {
+              heardFrom(peer);
+              if (asked.start() != proof.start()
+                  || restartsBefore != restarts.getOrDefault(peer, 0)) {
+                return;
+              }
+              if (isSeated) {
                 proof.holdReceipt(peer, receipt.number());
               }
+              if (pledge.answered(peer, asked, pledgesBefore, receipt)) {
+                ask(peer);
+              }
             },
-            _ -> {});
+            refusal -> {
+              if (pledge.refusedBy(peer, refusal)) {
+                ask(pledge.otherThan(peer));
+              }
+            });
   }
 
   /** The receipts for a learner, in the order of the peers. One that was not given is 0. */
@@ -108,7 +149,7 @@ public final class ReceiptRequests {
         .call(
             peer,
             RaftApi.RECEIPT,
-            new RaftApi.AskReceipt(group.id(), 0, 0),
+            new RaftApi.AskReceipt(group.id(), 0, 0, null, /* endsPledge= */ false),
             SEAT_PATIENCE,
             receipt -> given.complete(receipt.number()),
             _ -> given.complete(0L));

@@ -65,13 +65,17 @@ sealed interface RejoinPlan {
   }
 
   /**
-   * A replica whose {@code RestartProof} a peer honours has forgotten nothing, so that peer will
-   * do.
+   * A replica whose {@code RestartProof} a peer honours can have forgotten only what it promised to
+   * that peer, so that peer will do. A vote for itself stands in for one that it may have given.
    */
   static RejoinPlan withProof(Answer self, int ownVote, Answer peer) {
     Status own = self.status();
+    int term = Math.max(own.term(), peer.status().term());
     return new Adopt(
-        peer.status().last().isAfter(own.last()) ? peer : self, own.term(), ownVote, own.lineage());
+        peer.status().last().isAfter(own.last()) ? peer : self,
+        term,
+        term == own.term() && ownVote != Ballot.NO_VOTE ? ownVote : self.node(),
+        own.lineage());
   }
 
   /**

@@ -17,21 +17,22 @@ import org.slf4j.LoggerFactory;
  * The proof that a restarted replica has forgotten no promise, kept in its machine's memory. Its
  * <b>mark</b> is the ballot and the last entry, and shows that the disk is not older than the last
  * process here. A peer's <b>receipt</b> shows that no process elsewhere has held the seat since.
- * Receipts lapse, so that a replacement can outlast those of the machine that it replaces. See
- * journal/crash-beside-a-dead-machine.md.
+ * Receipts lapse, so that a replacement can outlast those of the machine that it replaces. Memory
+ * can be put back too, so a restart counts a receipt only with the replica's {@code Pledge} to its
+ * giver. See journal/crash-beside-a-dead-machine.md and journal/pledges.md.
  */
 public final class RestartProof {
   private static final Logger LOG = LoggerFactory.getLogger(RestartProof.class);
 
   /** Receipts lapse once no process of the replica has run on this machine for so long. */
-  private static final long RECEIPT_MILLIS = 60_000;
+  public static final long RECEIPT_MILLIS = 60_000;
 
   /**
    * A hypervisor can stop this machine's clock, so a receipt's giver allows it to lose only this.
    */
   public static final long MOST_LOST_MILLIS = 2000;
 
-  private static final long SURELY_LAPSED_MILLIS = RECEIPT_MILLIS + MOST_LOST_MILLIS + 1000;
+  public static final long SURELY_LAPSED_MILLIS = RECEIPT_MILLIS + MOST_LOST_MILLIS + 1000;
 
   private static final int START = 0;
   private static final int FIRST_RECEIPT = 1;
@@ -42,9 +43,11 @@ public final class RestartProof {
   private static final int FINGERPRINT = 7;
   private static final int STAMP = 8;
   private static final int RAN_AT = 9;
+  private static final int PLEDGED_TO = 10;
+  private static final int PLEDGED_UNTIL = 11;
 
   /** A crash in the middle of a change then leaves no proof. */
-  private static final int CHECK = 10;
+  private static final int CHECK = 12;
 
   private final Group group;
   private final SegmentLog log;
@@ -54,6 +57,9 @@ public final class RestartProof {
   private final long openedAt;
   private MachineMemory.@Nullable Cells cells;
   private boolean hasWarned;
+
+  /** Whether this process has held the seat, and so knows that the proof was not put back. */
+  private boolean isOwn;
 
   /** Takes over what the last process left. */
   public RestartProof(Group group, SegmentLog log, Ballot ballot) {
@@ -119,9 +125,9 @@ public final class RestartProof {
     return numbers[STAMP];
   }
 
-  /** Call before asking for receipts. */
+  /** Call before asking for receipts. No two requests have the same stamp. */
   public void restamp() {
-    numbers[STAMP] = group.millis();
+    numbers[STAMP] = Math.max(group.millis(), numbers[STAMP] + 1);
     save();
   }
 
@@ -141,19 +147,45 @@ public final class RestartProof {
   }
 
   /**
-   * Whether the seat's last process may have run on another computer with this address, and have
-   * left receipts there that still hold. A reboot looks the same.
+   * Whether a replaced machine may still honour a proof of this seat. A copy of this one would do
+   * while it is pledged. Without a proof, the seat's last process may have left one on another
+   * computer with this address, and a reboot looks the same.
    */
   public boolean mayBeElsewhere() {
-    return start() == 0 && !ballot.isNewHere() && group.millis() - openedAt < SURELY_LAPSED_MILLIS;
+    return isPledged()
+        || (start() == 0
+            && !ballot.isNewHere()
+            && group.millis() - openedAt < SURELY_LAPSED_MILLIS);
+  }
+
+  public boolean isPledged() {
+    return numbers[PLEDGED_TO] != 0 && group.millis() < numbers[PLEDGED_UNTIL];
+  }
+
+  public boolean isPledgedTo(int peer) {
+    return isPledged() && numbers[PLEDGED_TO] == peer + 1L;
+  }
+
+  /** Call before the peer hears of it. It binds the next process too. */
+  public void pledgeTo(int peer, long untilMillis) {
+    numbers[PLEDGED_UNTIL] =
+        isPledged() ? Math.max(numbers[PLEDGED_UNTIL], untilMillis) : untilMillis;
+    numbers[PLEDGED_TO] = peer + 1L;
+    save();
+  }
+
+  public void endPledge() {
+    numbers[PLEDGED_TO] = 0;
+    save();
   }
 
   public boolean hasReceipt() {
     return numbers[FIRST_RECEIPT] != 0 || numbers[FIRST_RECEIPT + 1] != 0;
   }
 
-  public boolean isHonouredBy(long peersReceipt) {
+  public boolean isHonouredBy(long peersReceipt, boolean holdsPledge) {
     return peersReceipt != 0
+        && (holdsPledge || isOwn)
         && !hasLapsed()
         && (peersReceipt == numbers[FIRST_RECEIPT] || peersReceipt == numbers[FIRST_RECEIPT + 1]);
   }
@@ -167,6 +199,7 @@ public final class RestartProof {
    * Marks the disk as it is after {@link #enterDurably}, once it holds every promise of the seat.
    */
   public void begin() {
+    isOwn = true;
     numbers[START] = ballot.start();
     renew();
     mark(Fingerprint.of(log, log.last().index()));

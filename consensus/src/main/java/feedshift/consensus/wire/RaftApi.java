@@ -158,12 +158,24 @@ public final class RaftApi {
       boolean readsAllEntries) {}
 
   /**
-   * With a {@code start} of 0, the receipt is for the next start that claims it. {@code stamp} is
-   * the caller's {@link RestartProof#stamp}.
+   * Asks for a receipt, and may make or end a {@code Pledge}.
+   *
+   * @param start with 0, the receipt is for the next start that claims it
+   * @param stamp the caller's {@link RestartProof#stamp}
+   * @param pledge an earlier answer, from whose time the pledge lasts
    */
-  public record AskReceipt(int group, long start, long stamp) {}
+  public record AskReceipt(
+      int group, long start, long stamp, @Nullable Receipt pledge, boolean endsPledge) {}
 
-  public record Receipt(long number) {}
+  /**
+   * A receipt, or none if its number is 0.
+   *
+   * @param givenAt the time by its giver's clock, or 0 from a release that takes no pledge
+   * @param isPledged whether its giver holds the caller's pledge
+   */
+  public record Receipt(long number, long givenAt, boolean isPledged) {
+    public static final Receipt NONE = new Receipt(0, 0, false);
+  }
 
   /**
    * What a replica asks its peers before it enters Raft.
@@ -194,15 +206,17 @@ public final class RaftApi {
    * @param ofCommitted of the last that the peer knows to be
    * @param receipt the one that the caller's start holds, if no other start has asked since; or 0
    * @param seat only for a learner that has just been given its seat
+   * @param isPledged as in a {@link Receipt}
    */
   public record Surveyed(
       Status status,
       Fingerprint fingerprint,
       @Nullable Fingerprint ofCommitted,
       long receipt,
-      @Nullable GivenSeat seat) {
+      @Nullable GivenSeat seat,
+      boolean isPledged) {
     public Surveyed with(@Nullable GivenSeat given) {
-      return new Surveyed(status, fingerprint, ofCommitted, receipt, given);
+      return new Surveyed(status, fingerprint, ofCommitted, receipt, given, isPledged);
     }
   }
 

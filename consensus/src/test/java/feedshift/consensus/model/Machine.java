@@ -11,6 +11,9 @@ final class Machine {
   /** The start of machine 0 that holds this process's receipt, or 0. */
   int receiptFor;
 
+  /** Whether that receipt comes with a pledge. */
+  boolean holdsPledge;
+
   boolean isRestarted;
   boolean leads;
 
@@ -34,7 +37,7 @@ final class Machine {
     Machine machine = new Machine(seat, disk, Memory.EMPTY);
     if (seat == 0) {
       machine.leads = true;
-      machine.memory = new Memory(1, disk, BySeat.ZEROS).withReceiptOf(1, 1).withReceiptOf(2, 2);
+      machine.memory = new Memory(1, disk).withReceiptOf(1, 1).withReceiptOf(2, 2);
     } else {
       machine.receiptFor = 1;
     }
@@ -51,6 +54,7 @@ final class Machine {
   Machine copy() {
     Machine copy = new Machine(seat, disk, memory);
     copy.receiptFor = receiptFor;
+    copy.holdsPledge = holdsPledge;
     copy.isRestarted = isRestarted;
     copy.leads = leads;
     copy.sawShutOut = sawShutOut;
@@ -62,7 +66,7 @@ final class Machine {
   void promise(Disk changed) {
     disk = changed;
     if (seat == 0) {
-      memory = new Memory(memory.start(), changed, memory.givers());
+      memory = memory.withMark(changed);
     }
   }
 
@@ -71,6 +75,7 @@ final class Machine {
     disk = found;
     memory = kept;
     receiptFor = 0;
+    holdsPledge = false;
     isRestarted = true;
     leads = false;
     sawShutOut = false;
@@ -79,7 +84,7 @@ final class Machine {
 
   void enter(Disk adopted, int newStart, boolean storesStart) {
     if (seat == 0 && memory.start() == 0) {
-      memory = new Memory(newStart, adopted, BySeat.ZEROS);
+      memory = new Memory(newStart, adopted);
     }
     promise(storesStart ? adopted.withStart(memory.start()) : adopted);
     isRestarted = false;
@@ -93,6 +98,7 @@ final class Machine {
         && disk.equals(other.disk)
         && memory.equals(other.memory)
         && receiptFor == other.receiptFor
+        && holdsPledge == other.holdsPledge
         && isRestarted == other.isRestarted
         && leads == other.leads
         && sawShutOut == other.sawShutOut
@@ -103,6 +109,14 @@ final class Machine {
   @Override
   public int hashCode() {
     return Objects.hash(
-        disk, memory, receiptFor, isRestarted, leads, sawShutOut, hasWaited, hasLostData);
+        disk,
+        memory,
+        receiptFor,
+        holdsPledge,
+        isRestarted,
+        leads,
+        sawShutOut,
+        hasWaited,
+        hasLostData);
   }
 }

@@ -6,9 +6,26 @@ package feedshift.consensus.model;
  * @param start the number that receipts are given to, or 0
  * @param mark the disk at the last promise
  * @param givers for each seat, one more than the machine whose receipt is held, or 0
+ * @param pledgedTo the only seat that it listens to, or nobody
  */
-record Memory(int start, Disk mark, BySeat givers) {
-  static final Memory EMPTY = new Memory(0, Disk.EMPTY, BySeat.ZEROS);
+record Memory(int start, Disk mark, BySeat givers, int pledgedTo) {
+  static final Memory EMPTY = new Memory(0, Disk.EMPTY);
+
+  Memory(int start, Disk mark) {
+    this(start, mark, BySeat.ZEROS, Disk.NOBODY);
+  }
+
+  Memory withMark(Disk disk) {
+    return new Memory(start, disk, givers, pledgedTo);
+  }
+
+  Memory withPledgeTo(int seat) {
+    return new Memory(start, mark, givers, seat);
+  }
+
+  boolean listensTo(int seat) {
+    return pledgedTo == Disk.NOBODY || pledgedTo == seat;
+  }
 
   boolean isHeldBy(Disk disk) {
     return disk.log().startsWith(mark.log())
@@ -21,14 +38,14 @@ record Memory(int start, Disk mark, BySeat givers) {
   }
 
   Memory withReceiptOf(int seat, int machine) {
-    return new Memory(start, mark, givers.with(seat, machine + 1));
+    return new Memory(start, mark, givers.with(seat, machine + 1), pledgedTo);
   }
 
   Memory lapsed() {
-    return new Memory(start, mark, BySeat.ZEROS);
+    return new Memory(start, mark);
   }
 
   Memory withoutReceiptOf(int seat) {
-    return new Memory(start, mark, givers.with(seat, 0));
+    return new Memory(start, mark, givers.with(seat, 0), pledgedTo);
   }
 }

@@ -17,8 +17,8 @@ import java.util.function.Predicate;
  * machine 1, which keeps running. Machine 0 has a backup, and a second computer to start on. Only
  * its memory is followed. The other disks never go back, so they may pass any check of it.
  *
- * <p>Time passes in one step only, in which a process waits out the other computer's receipts. At
- * all other times receipts may last, which leaves every run that a lapse would cut short.
+ * <p>Time passes only in the steps that wait out the other computer's receipts, or a pledge. At all
+ * other times those may last, which leaves every run that a lapse would cut short.
  */
 final class RestartModel {
   /** When one peer's answer is enough for a restarted replica. */
@@ -30,16 +30,30 @@ final class RestartModel {
     /** The disk holds what the machine's memory marks, and the peer honours its receipt. */
     MARK_AND_RECEIPT,
     /**
-     * The product's rule. Receipts also lapse, and a replacement does not join until a member
-     * without a proof has waited for that. The disk must name the proof's start.
+     * Receipts also lapse, and a replacement does not join until a member without a proof has
+     * waited for that. The disk must name the proof's start.
      */
     LAPSING_RECEIPT,
-    /** The same, but any proof whose mark is on the disk spares the wait. */
+    /**
+     * The product's rule. The peer must also hold the replica's pledge to ignore the third, and a
+     * replacement does not join while there is one.
+     */
+    PLEDGE,
+    /** The same, but a replacement does not wait for a pledge. */
+    PLEDGE_BESIDE_A_REPLACEMENT,
+    /** As {@link #LAPSING_RECEIPT}, but any proof whose mark is on the disk spares the wait. */
     LAPSE_WITHOUT_START_ON_DISK,
     MARK_ALONE,
     RECEIPT_ALONE,
     /** As {@link #MARK_AND_RECEIPT}, but a receipt is kept when its giver's seat starts anew. */
     RECEIPT_OUTLASTS_ITS_GIVER
+  }
+
+  /** What can be put back of machine 0, beside its disk. */
+  enum Copied {
+    NOTHING,
+    MEMORY,
+    MEMORY_AND_PROCESS
   }
 
   record Limits(
@@ -48,7 +62,7 @@ final class RestartModel {
       int crashes,
       boolean mayReplace,
       boolean hasOtherComputer,
-      boolean mayResumeSnapshot) {}
+      Copied copied) {}
 
   /** The steps to the state that was sought, if there is one, and how many states were visited. */
   record Outcome(Optional<List<String>> steps, int states) {}
@@ -106,15 +120,22 @@ final class RestartModel {
     if (world.backup == null && world.crashes < limits.crashes()) {
       World next = world.copy();
       next.backup = world.at(0).disk;
+      next.memoryBackup = limits.copied() == Copied.MEMORY ? world.at(0).memory : Memory.EMPTY;
       out.accept("back up 0", next);
+    }
+    if (world.at(0).memory.pledgedTo() != Disk.NOBODY) {
+      World next = world.copy();
+      endPledges(next);
+      out.accept("the pledge of 0 lapses", next);
     }
     if (receiptsLapse() && mayRunElsewhere(world.at(0))) {
       World next = world.copy();
       next.at(0).hasWaited = true;
       next.otherComputer = world.otherComputer.lapsed();
+      endPledges(next);
       out.accept("0 waits", next);
     }
-    if (limits.mayResumeSnapshot()) {
+    if (limits.copied() == Copied.MEMORY_AND_PROCESS) {
       takeOrResumeSnapshot(world, out);
     }
     if (limits.mayReplace() && world.machines.size() == SEATS && world.mayLoseDiskOf(REPLACED)) {
@@ -124,12 +145,22 @@ final class RestartModel {
     }
   }
 
+  /** A copy of the memory keeps its pledge, since its clock may go back with it. */
+  private static void endPledges(World world) {
+    world.at(0).memory = world.at(0).memory.withPledgeTo(Disk.NOBODY);
+    world.machines.forEach(machine -> machine.holdsPledge = false);
+  }
+
+  private boolean needsPledge() {
+    return rule == Rule.PLEDGE || rule == Rule.PLEDGE_BESIDE_A_REPLACEMENT;
+  }
+
   private boolean storesStart() {
-    return rule == Rule.LAPSING_RECEIPT;
+    return rule == Rule.LAPSING_RECEIPT || needsPledge();
   }
 
   private boolean receiptsLapse() {
-    return rule == Rule.LAPSING_RECEIPT || rule == Rule.LAPSE_WITHOUT_START_ON_DISK;
+    return storesStart() || rule == Rule.LAPSE_WITHOUT_START_ON_DISK;
   }
 
   private static boolean mayRunElsewhere(Machine machine) {
@@ -159,16 +190,39 @@ final class RestartModel {
       }
     } else if (!second.isRestarted) {
       if (first.disk.shutOut() != second.seat && second.disk.shutOut() != first.seat) {
-        elect(world, one, two, out);
-        replicate(world, one, two, out);
+        if (first.memory.listensTo(second.seat) && second.memory.listensTo(first.seat)) {
+          elect(world, one, two, out);
+        }
+        if (second.memory.listensTo(first.seat)) {
+          replicate(world, one, two, out);
+        }
       }
       if (rule == Rule.THIRD_IS_SHUT_OUT) {
         shutOutOrLetBack(world, one, two, out);
       } else if (one == 0 && rule != Rule.NEVER && rule != Rule.ALWAYS) {
-        World next = world.copy();
-        next.at(two).receiptFor = first.memory.start();
-        next.at(one).memory = first.memory.withReceiptOf(second.seat, two);
-        out.accept(one + " gets a receipt from " + two, next);
+        askForReceipt(world, two, out);
+      }
+    }
+  }
+
+  private void askForReceipt(World world, int giver, BiConsumer<String, World> out) {
+    Memory memory = world.at(0).memory;
+    int seat = world.at(giver).seat;
+    World next = world.copy();
+    next.at(giver).holdsPledge &= world.at(giver).receiptFor == memory.start();
+    next.at(giver).receiptFor = memory.start();
+    next.at(0).memory = memory.withReceiptOf(seat, giver);
+    if (world.memoryBackup.hasReceiptOf(seat, giver)) {
+      next.memoryBackup = world.memoryBackup.withoutReceiptOf(seat);
+    }
+    out.accept("0 gets a receipt from " + giver, next);
+
+    if (needsPledge() && memory.listensTo(seat)) {
+      for (boolean pledges : new boolean[] {true, false}) {
+        World after = next.copy();
+        after.at(giver).holdsPledge = pledges;
+        after.at(0).memory = next.at(0).memory.withPledgeTo(pledges ? seat : Disk.NOBODY);
+        out.accept(pledges ? "0 pledges to " + giver : giver + " releases 0", after);
       }
     }
   }
@@ -207,7 +261,8 @@ final class RestartModel {
     Log log = takes.log().startsWith(sends.log()) ? takes.log() : sends.log();
     next.at(follower).promise(takes.withBallot(sends.term(), hasVoted).withLog(log));
     next.at(follower).leads = false;
-    if (sends.log().lastTerm() == sends.term()) {
+    if (sends.log().lastTerm() == sends.term()
+        && world.at(leader).memory.listensTo(world.at(follower).seat)) {
       next.commit(sends.log());
     }
     out.accept(follower + " follows " + leader, next);
@@ -240,6 +295,11 @@ final class RestartModel {
     List<Disk> disks = new ArrayList<>(List.of(world.at(machine).disk));
     if (machine == 0 && world.backup != null && world.mayLoseDiskOf(0)) {
       disks.add(world.backup);
+    }
+    if (disks.size() > 1 && !world.memoryBackup.equals(Memory.EMPTY)) {
+      out.accept(
+          "0 restarts on its backup with its memory",
+          restarted(world, 0, world.backup, world.memoryBackup));
     }
     for (Disk disk : disks) {
       String on = disk.equals(disks.getFirst()) ? "" : " on its backup";
@@ -276,6 +336,8 @@ final class RestartModel {
           case THIRD_IS_SHUT_OUT -> other.sawShutOut && other.disk.shutOut() != self.seat;
           case MARK_ALONE -> machine == 0 ? start != 0 : !self.hasLostData;
           case MARK_AND_RECEIPT,
+              PLEDGE,
+              PLEDGE_BESIDE_A_REPLACEMENT,
               LAPSING_RECEIPT,
               LAPSE_WITHOUT_START_ON_DISK,
               RECEIPT_ALONE,
@@ -284,7 +346,7 @@ final class RestartModel {
                   ? other.receiptFor == start && self.memory.hasReceiptOf(other.seat, peer)
                   : !self.hasLostData;
         };
-    if (!isEnough || other.isRestarted) {
+    if (!isEnough || other.isRestarted || (needsPledge() && machine == 0 && !other.holdsPledge)) {
       return;
     }
 
@@ -294,11 +356,12 @@ final class RestartModel {
     } else {
       Disk disk = next.at(machine).disk;
       Log better = other.disk.log().isAfter(disk.log()) ? other.disk.log() : disk.log();
-      boolean keepsTerm = better.lastTerm() <= disk.term();
-      next.enter(
-          machine,
-          (keepsTerm ? disk : disk.withBallot(better.lastTerm(), false)).withLog(better),
-          storesStart());
+      if (needsPledge()) {
+        disk = disk.withBallot(Math.max(disk.term(), other.disk.term()), true);
+      } else if (better.lastTerm() > disk.term()) {
+        disk = disk.withBallot(better.lastTerm(), false);
+      }
+      next.enter(machine, disk.withLog(better), storesStart());
     }
     out.accept(machine + " rejoins with " + peer + " alone", next);
   }
@@ -307,7 +370,8 @@ final class RestartModel {
       World world, int machine, int one, int two, BiConsumer<String, World> out) {
     boolean meetsNewcomer =
         List.of(machine, one, two).contains(NEWCOMER) && world.at(NEWCOMER).disk.term() == 0;
-    if (receiptsLapse() && meetsNewcomer && mayRunElsewhere(world.at(0))) {
+    boolean isPledged = rule == Rule.PLEDGE && world.at(0).memory.pledgedTo() != Disk.NOBODY;
+    if (receiptsLapse() && meetsNewcomer && (isPledged || mayRunElsewhere(world.at(0)))) {
       return;
     }
     World next = surveyed(surveyed(world, machine, one), machine, two);
@@ -355,6 +419,7 @@ final class RestartModel {
     }
     if (machine == 0 && other.receiptFor != self.memory.start()) {
       other.receiptFor = 0;
+      other.holdsPledge = false;
     }
     if (rule != Rule.RECEIPT_OUTLASTS_ITS_GIVER) {
       other.memory = other.memory.withoutReceiptOf(self.seat);

@@ -9,6 +9,9 @@ final class World {
   final List<Machine> machines = new ArrayList<>();
   Disk backup;
 
+  /** The memory that was copied with the backup, less the receipts that a later stamp has ended. */
+  Memory memoryBackup = Memory.EMPTY;
+
   /** Machine 0 as it once ran, with its memory and its process. */
   Machine snapshot;
 
@@ -33,6 +36,7 @@ final class World {
     World copy = new World();
     machines.forEach(machine -> copy.machines.add(machine.copy()));
     copy.backup = backup;
+    copy.memoryBackup = memoryBackup;
     copy.snapshot = snapshot;
     copy.otherComputer = otherComputer;
     copy.committed = committed;
@@ -81,6 +85,7 @@ final class World {
     return any instanceof World other
         && machines.equals(other.machines)
         && Objects.equals(backup, other.backup)
+        && memoryBackup.equals(other.memoryBackup)
         && Objects.equals(snapshot, other.snapshot)
         && otherComputer.equals(other.otherComputer)
         && committed.equals(other.committed)
@@ -91,6 +96,7 @@ final class World {
 
   @Override
   public int hashCode() {
-    return Objects.hash(machines, backup, snapshot, otherComputer, committed, written, crashes);
+    return Objects.hash(
+        machines, backup, memoryBackup, snapshot, otherComputer, committed, written, crashes);
   }
 }

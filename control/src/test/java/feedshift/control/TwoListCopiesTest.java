@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import static feedshift.control.Layouts.LIST;
 import static feedshift.control.Layouts.ROW_A;
 import static feedshift.control.Layouts.SHARDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,12 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.ControlApi.Action;
 import feedshift.core.api.ControlApi.ShardState;
 import feedshift.core.config.Layout;
-import feedshift.simhost.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of two list nodes is away, or has a wrong copy. */
 class TwoListCopiesTest {
@@ -38,7 +37,6 @@ class TwoListCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownIssue.class)
   void aCopyThatReturnsBesideAComparedOneAnswersOnlyAfterItsVerdict() {
     moveWithoutIt();
     bench.store(AWAY).damage(0);
@@ -49,7 +47,36 @@ class TwoListCopiesTest {
     bench.run(1000);
 
     assertThat(bench.store(AWAY).isWrong(0)).isTrue();
-    KnownIssue.unless(bench.plan(0).bars(AWAY), "the copy answers while it is compared");
+    assertThat(bench.plan(0).bars(AWAY)).isTrue();
+  }
+
+  @Test
+  void theBarIsThereBeforeTheCopyReturnsAndEndsWithItsVerdict() {
+    moveWithoutIt();
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(ShardState.IDLE);
+    assertThat(bench.plan(0).barred()).containsExactly(AWAY);
+
+    bench.frozen.clear();
+    bench.runUntil(() -> !bench.store(ROW_A).holds(0));
+    assertThat(bench.plan(0).barred()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theBarEndsIfTheComparedCopyDies(boolean changesLeader) {
+    moveWithoutIt();
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(ShardState.IDLE);
+    bench.store(AWAY).digestMillis = 60_000;
+    bench.frozen.clear();
+    bench.frozen.add(LIST);
+    if (changesLeader) {
+      bench.controller = bench.newLeader();
+    }
+    bench.run(10_000);
+
+    assertThat(bench.plan(0).barred()).isEmpty();
   }
 
   @Test

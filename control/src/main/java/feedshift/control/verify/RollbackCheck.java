@@ -31,6 +31,9 @@ public final class RollbackCheck {
   /** The shards whose rollback trusts the list copy, so that it keeps no witnesses. */
   private final BitSet trusted = new BitSet();
 
+  /** By shard, the list copies that wait for their comparison while another one serves. */
+  private final Map<Integer, Long> barred = new HashMap<>();
+
   public RollbackCheck(StoreNodeTracker fleet, Verifier verifier) {
     this.fleet = fleet;
     this.verifier = verifier;
@@ -106,6 +109,27 @@ public final class RollbackCheck {
         & ((unvouched & ~fleet.away(number, KEPT_MILLIS)) | fleet.awaited(number, KEPT_MILLIS))
         & ~fleet.lackingRoom(number)
         & ~verifier.compared(number);
+  }
+
+  /**
+   * Bars the uncompared list copies of a shard that has gone back, as long as one that was compared
+   * can serve. That includes copies which are away, so that the bar is there before they return.
+   *
+   * @return whether the shard's plan must be sent again
+   */
+  public boolean updateBar(int number, Shard shard) {
+    boolean mayBar = shard.hasGoneBack() && shard.phase() != Shard.Phase.IDLE;
+    long doubted = mayBar && keepsWitnesses(number, shard) ? uncompared(number, shard) : 0;
+    long sound = Shard.LIST & fleet.built(number) & ~fleet.stuck(number) & ~doubted;
+    long bar = (sound & shard.holders()) == 0 ? 0 : doubted & shard.holders();
+    Long before = barred.put(number, bar);
+    // An earlier leader may have barred any of them.
+    return before == null ? mayBar : before != bar;
+  }
+
+  /** The copies that {@link #updateBar} has barred. */
+  public long barred(int number) {
+    return barred.getOrDefault(number, 0L);
   }
 
   /**

@@ -1,7 +1,7 @@
 # A crash beside a dead machine
 
 Current, since release 0.12.0. **A crashed replica rejoins with one peer, by a proof in its machine's memory.** A reboot beside a dead machine still needs that machine or its replacement.
-Since 0.13.0 [receipts lapse](lapsing-receipts.md), which settles the last two points of "What remains".
+Since 0.13.0 [receipts lapse](lapsing-receipts.md), and count only with a [pledge](pledges.md), which settles the last two points of "What remains".
 
 ## The problem
 

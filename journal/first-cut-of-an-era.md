@@ -59,6 +59,12 @@ There is no proof that it cannot be mended, since the log still has every event 
 The last option extends `OfferedPosition` and `OfferSurvey` to the mirrored streams. Control must keep the result in its ledger for a new leader, and tell the gateways to wait for it.
 The wait must end if an operator vouches or abandons the other side, or if that side's cuts never take the events. A mistake there keeps a sound side down after an ordinary restart, so it needs runs on real processes, for which this round had no time.
 
+A second look found three more obstacles, and built nothing either.
+
+- Keeping the visible cut back until it holds that reach looks simplest, and needs no record. But the log's reports are answered with that cut, and a log learns from those answers that it is short, and that it may offer events again. The stores follow it too. So only the gateways' reads can be held.
+- Any control replica answers a gateway from its own register. So each of the three must learn that the wait is over, also from a leader of the last release, which cannot tell it.
+- A new leader counts as checked once a peer has a visible cut. It must not take that for the end of the wait.
+
 ## Wrong guesses
 
 My first form went on admitting the other side's events while home events were withheld. Seed 4 of the simulation broke "never reordered" at once.

@@ -1,6 +1,7 @@
 # Receipts that lapse
 
 Current, since release 0.13.0. It closes the run over two computers that [the restart proof](crash-beside-a-dead-machine.md) had left open, and shows that a snapshot with memory cannot be closed.
+[Pledges](pledges.md) have since closed the restored proof that "A snapshot with memory" leaves open.
 
 ## Two computers
 

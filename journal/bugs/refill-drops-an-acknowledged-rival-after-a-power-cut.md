@@ -24,8 +24,7 @@ One more sync each time that a replica begins to follow, and one write less for 
 
 ## What is left
 
-A leader's own mark still trails by up to a second. That matters only if its disk is the one newest disk that a refill gets. An entry past that mark was either acknowledged or never reached a follower, and the disk is the same in both cases.
-Only a second sync before each acknowledgement could tell them apart. Such an entry is saved again as an app would resend it, so it is left out only if its identity has other content by then.
+A leader's own mark still trailed by up to a second, which [was mended later](refill-drops-a-leaders-last-entry.md).
 
 ## Test
 

@@ -34,8 +34,7 @@ Cost: one write of some 25 bytes to the page cache for each entry, and up to one
 If the survivor saw no later home event of the partition, and both other disks are lost, all that is left is what an acknowledged entry would leave. Take a leader that writes content X and dies, while the other side saves content Y. In one run a follower had X, and the next leader confirmed it to a retry. In the other no follower had it, Y was mirrored, and the retry got 409.
 The runs differ only on the two disks that are gone. Dropping X would lose a saved event in the first, so the entry is restored. So is every entry of a log that release 0.5.0 wrote last, which has no mark.
 
-A mark trails by up to a second after a power loss. An acknowledged entry in that gap goes to the file only if no other old log has it marked, and its side went back to old disks, served from them, and took a rival.
-The disks then look as they do after a plain failover. Syncing the mark would double the cost of every acknowledgement.
+A mark trails by up to a second after a power loss, so [it then vouches for the whole disk](refill-drops-a-leaders-last-entry.md).
 
 ## Test
 

@@ -15,10 +15,7 @@ Control's record has one bit for all of a shard's list copies. A rollback keeps 
 ## Fix
 
 A rollback also keeps them while any list copy says in its last report that it has passed no verification, or while a new leader has not heard from a list node. It compares that copy when it is back, and gives up after an hour.
-So a list copy that was replayed before the rollback ended is now compared too. The rollback itself does not wait, since it is also the way out of a sick row store. A wrong copy can therefore still answer for the seconds between its return and the verdict, as it could before the move.
-
-That part is still open in 0.13.0. Barring a lone list copy would turn a witness's return into an outage. Beside a list copy that has been compared, a bar would be right. But it must be in the plan before the node returns, and go when the other copy dies, and the record has only one bit for all list copies.
-It was not built. `TwoListCopiesTest.aCopyThatReturnsBesideAComparedOneAnswersOnlyAfterItsVerdict` is expected to fail.
+So a list copy that was replayed before the rollback ended is now compared too. The rollback itself does not wait, since it is also the way out of a sick row store. That left the seconds between the copy's return and its verdict, which [a bar has since closed](uncompared-list-copy-answers-until-its-verdict.md).
 
 ## Tests
 

@@ -82,8 +82,8 @@ class RestartProofTest {
     world.resume(2);
     world.disk(1).wipe();
     assertThat(rejoins(1)).isTrue();
+    dies(2);
     world.kill(1);
-    world.kill(2);
     world.disk(1).restore(stopped);
 
     assertThat(rejoins(1)).isFalse();

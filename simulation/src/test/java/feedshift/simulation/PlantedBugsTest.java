@@ -106,7 +106,7 @@ class PlantedBugsTest {
   @Test
   void aRestartProofThatIgnoresTheDisk() {
     assertThatThrownBy(() -> Plant.PROOF_IGNORES_THE_DISK.run(OldDiskBesideADeadMember.class))
-        .hasMessageFindingMatch("surviving events|not ready: .east-log");
+        .hasMessageContaining("ready on its old disk");
   }
 
   @Test

@@ -90,9 +90,10 @@ class DiskFaultsTest {
     String newest = group.segments(first).getLast();
     int start = (int) world.disk(first).size(newest);
     group.write(2, 100);
-    group.stop(first);
-    group.start(first);
+    int termBefore = group.leader().log.committedTerm();
+    group.leader().log.handOver();
     world.runFor(Duration.ofSeconds(5));
+    assertThat(group.leader().log.committedTerm()).isGreaterThan(termBefore);
     int leader = group.leader().node;
     int damaged = 3 - leader - lagging;
     world.disk(damaged).damage(newest, start, (int) world.disk(damaged).size(newest) - start);

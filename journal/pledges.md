@@ -41,7 +41,15 @@ A silent C may only be cut off, and could still form a majority with A. It gets 
 
 `RestartModel` now lets a backup hold the machine's memory. Its runs have two terms.
 
-MODEL
+| rule | entries, restarts | also | sought | result |
+| --- | --- | --- | --- | --- |
+| receipts that lapse | 2, 1 | | two commits that disagree | **found in 8 steps** |
+| pledges | 2, 1 | | the same | none in 777,367 states |
+| pledges | 2, 1 | a replacement, two computers | the same | none in 11,779,966 states |
+| pledges, but a replacement does not wait | 0, 1 | a replacement | two majorities | **found in 6 steps** |
+| pledges | 0, 2 | a replacement, two computers | the same | none in 2,016,449 states |
+
+A search with two entries and two restarts did not end in the time that it was given.
 
 The model leaves out clocks, late messages and seats that move. `RestartProofTest` and `SeatMovesTest` have those.
 

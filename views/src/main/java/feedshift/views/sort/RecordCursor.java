@@ -2,7 +2,6 @@ package feedshift.views.sort;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Merges sorted runs of records with a tree of losers, which takes one comparison for each level.
@@ -15,48 +14,41 @@ public final class RecordCursor {
 
   private final int width;
   private final int keys;
-  private final Supplier<List<RecordRun>> groups;
 
   /** The runs that have records left. */
-  private RecordRun[] runs = {};
+  private RecordRun[] runs;
 
   /**
    * For each inner node, the first two keys and the number of the run that lost there. Node 1 is
    * the root. With the keys at hand, no level's reads wait for the level below.
    */
-  private long[] losers = {};
+  private final long[] losers;
 
   private int winner;
-  private RecordRun current = new RecordRun(new long[0], 0);
+  private RecordRun current;
 
   /** The current record's first key, or -1 at the end. */
   private long firstKey;
 
-  /** Takes what gives the runs of one range of keys after another, and then none. */
-  RecordCursor(Supplier<List<RecordRun>> groups, int width, int keys) {
+  /** Takes at least one run. */
+  RecordCursor(List<RecordRun> runs, int width, int keys) {
     this.width = width;
     this.keys = keys;
-    this.groups = groups;
+    this.runs = runs.toArray(new RecordRun[0]);
+    losers = new long[NODE * runs.size()];
+    current = runs.getFirst();
     restart();
   }
 
   /** Leaves out the runs that have ended, so that no key need stand for an end. */
   private void restart() {
-    runs = unended(Arrays.asList(runs));
-    if (runs.length == 0) {
-      runs = unended(groups.get());
-      losers = new long[NODE * runs.length];
-    }
+    runs = Arrays.stream(runs).filter(run -> run.advance(0)).toArray(RecordRun[]::new);
     firstKey = -1;
     if (runs.length > 0) {
       winner = play(1);
       current = runs[winner];
       firstKey = get(0);
     }
-  }
-
-  private static RecordRun[] unended(List<RecordRun> runs) {
-    return runs.stream().filter(run -> run.advance(0)).toArray(RecordRun[]::new);
   }
 
   /**
@@ -92,15 +84,8 @@ public final class RecordCursor {
   public void advance() {
     if (!current.advance(width)) {
       restart();
-    } else if (runs.length == 1) {
-      firstKey = get(0);
-    } else {
-      replay();
+      return;
     }
-  }
-
-  /** Finds the next winner, after the last one has moved on. */
-  private void replay() {
     long first = get(0);
     long second = secondKey(current);
     long best = winner;

@@ -2,16 +2,10 @@ package feedshift.views.sort;
 
 import feedshift.engine.Touches;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
-/** A place in one run of records, which is an array or comes in blocks. */
+/** A place in one sorted run of records, which is an array or some blocks of a scratch file. */
 final class RecordRun {
-  /** Gives a run's blocks in turn. */
-  @FunctionalInterface
-  interface Source {
-    /** Fills the start of the array, and returns how many fields that was, or 0 at the end. */
-    int read(long[] into);
-  }
-
   private static final int LINE_FIELDS = Touches.LINE_BYTES / Long.BYTES;
   private static final int TOUCHED_FIELDS = 32 * LINE_FIELDS;
 
@@ -20,35 +14,23 @@ final class RecordRun {
   /** Where the current record starts. */
   int at;
 
-  private final Source blocks;
+  private final ScratchFile.@Nullable Reader blocks;
+  private final byte[] buffer;
   private int end;
   private int touchedEnd;
 
   RecordRun(long[] fields, int end) {
     this.fields = fields;
     this.end = end;
-    blocks = _ -> 0;
-  }
-
-  RecordRun(Source blocks, int blockFields) {
-    this.blocks = blocks;
-    fields = new long[blockFields];
+    blocks = null;
+    buffer = new byte[0];
   }
 
   /** The buffer holds one block, and other runs may share it. */
   RecordRun(ScratchFile.Reader blocks, byte[] buffer) {
-    this(into -> read(blocks, buffer, into), buffer.length / Long.BYTES);
-  }
-
-  private static int read(ScratchFile.Reader blocks, byte[] buffer, long[] into) {
-    int length = blocks.blocksLeft() == 0 ? 0 : blocks.read(buffer);
-    MemorySegment.copy(MemorySegment.ofArray(buffer), 0, MemorySegment.ofArray(into), 0, length);
-    return length / Long.BYTES;
-  }
-
-  /** Where the current block ends. */
-  int end() {
-    return end;
+    this.blocks = blocks;
+    this.buffer = buffer;
+    fields = new long[buffer.length / Long.BYTES];
   }
 
   /** Moves on by so many fields. False at the run's end. */
@@ -69,9 +51,13 @@ final class RecordRun {
   }
 
   private boolean load() {
+    if (blocks == null || blocks.blocksLeft() == 0) {
+      return false;
+    }
+    int length = blocks.read(buffer);
+    MemorySegment.copy(MemorySegment.ofArray(buffer), 0, MemorySegment.ofArray(fields), 0, length);
     at = 0;
-    touchedEnd = 0;
-    end = blocks.read(fields);
-    return end > 0;
+    end = length / Long.BYTES;
+    return true;
   }
 }

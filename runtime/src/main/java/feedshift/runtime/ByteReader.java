@@ -95,8 +95,22 @@ public final class ByteReader {
     throw new DamagedData("a number does not end");
   }
 
+  /** The same as {@link #getVarLong}, without its loop, for a number as long as a time. */
+  public long getLongVarLong() {
+    long word = remaining() < Long.BYTES ? -1 : Bytes.getLong(bytes, position);
+    long lastBytes = ~word & 0x8080808080808080L;
+    if (lastBytes == 0) {
+      return getVarLong();
+    }
+    position += 1 + (Long.numberOfTrailingZeros(lastBytes) >>> 3);
+    long value = word & (lastBytes ^ (lastBytes - 1));
+    value = (value & 0x007f007f007f007fL) | (value & 0x7f007f007f007f00L) >>> 1;
+    value = (value & 0x00003fff00003fffL) | (value & 0x3fff00003fff0000L) >>> 2;
+    return (value & 0x0fffffffL) | (value & 0x0fffffff00000000L) >>> 4;
+  }
+
   public long getSignedVarLong() {
-    long folded = getVarLong();
+    long folded = getLongVarLong();
     return (folded >>> 1) ^ -(folded & 1);
   }
 

@@ -55,7 +55,7 @@ final class FollowPacking implements Packing.OfBlocks {
       long least = Long.MAX_VALUE;
       int restBytes = 0;
       for (int i = 0; i < count; i++) {
-        stamps[i] = cells.value(i, value).getVarLong();
+        stamps[i] = cells.value(i, value).getLongVarLong();
         ids[i] = value.getLong();
         least = Math.min(least, stamps[i]);
         restBytes += value.remaining();

@@ -57,7 +57,7 @@ public final class StoredFollows {
    * the last time, so any event that meets it reads it whole.
    */
   public static int gistOf(ByteReader cell) {
-    long stamp = cell.getVarLong();
+    long stamp = cell.getLongVarLong();
     if (cell.remaining() > Long.BYTES) {
       cell.skip(Long.BYTES);
       stamp =

@@ -27,7 +27,7 @@ final class Deliveries implements AutoCloseable {
   }
 
   private static final int MARKER_CODE = 2;
-  private static final int READ_SLOTS = 24;
+  private static final int READ_SLOTS = 64;
   private static final int COUNT_BITS = 8;
   private static final int MOST_COUNT = (1 << COUNT_BITS) - 1;
   private static final int HEAD_SHIFT = COUNT_BITS + 1;

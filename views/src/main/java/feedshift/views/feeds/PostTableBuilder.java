@@ -3,16 +3,11 @@ package feedshift.views.feeds;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.RestaurantTag;
 import feedshift.runtime.ByteReader;
-import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Pacer;
 import feedshift.views.changes.Header;
-import feedshift.views.sort.RandomReads;
 import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
-import feedshift.views.sort.ScratchFile;
 import feedshift.views.sort.Workspace;
-import java.lang.foreign.MemorySegment;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts lists of {@link Header}s into a {@link PostTable}. Safe on any thread. */
@@ -20,22 +15,15 @@ public final class PostTableBuilder implements AutoCloseable {
   private static final int NEWEST_FIRST = 1;
   private static final int HIGHEST_ID_FIRST = 2;
   private static final int KIND_AND_TAG = 3;
-  private static final int BLOCK_BYTES = 1 << 20;
 
-  /** It fails the slot's check, should the write that replaces it be lost. */
-  private static final byte[] UNWRITTEN_HEAD = new byte[PostTable.SLOT_BYTES];
+  /** The processor's cache holds a smaller table, so a walk gains nothing from a list of heads. */
+  private static final int FEWEST_WITH_HEADS = 1 << 16;
 
   private final Workspace space;
   private final RecordSorter sorter;
 
-  /** The slots that are not in the file yet. */
-  private final ByteWriter table = new ByteWriter();
-
-  private final ByteWriter head = new ByteWriter();
-  private long slotsInFile;
   private long headers;
   private long hiddenHeaders;
-  private @Nullable ScratchFile file;
 
   /** It has each mark as a post of one author, so that they are sorted once for all shards too. */
   private @Nullable PostTableBuilder marks;
@@ -84,72 +72,47 @@ public final class PostTableBuilder implements AutoCloseable {
   }
 
   private PostTable finishPosts(Pacer pacer) {
-    if (space.part(4).isExceededBy(headers * PostTable.SLOT_BYTES)) {
-      file = Objects.requireNonNull(space.scratch()).newMappedFile();
+    boolean isOnDisk = space.part(4).isExceededBy(headers * PostTable.SLOT_BYTES);
+    boolean listsHeads = isOnDisk && headers >= FEWEST_WITH_HEADS;
+    try (SlotWriter heads = listsHeads ? new SlotWriter(space.scratch()) : null;
+        SlotWriter slots = new SlotWriter(isOnDisk ? space.scratch() : null)) {
+      for (RecordCursor sorted = sorter.sorted(); sorted.hasRecord(); ) {
+        addAuthor(sorted, slots, heads, pacer);
+      }
+      sorter.close();
+      double hiddenShare = (double) hiddenHeaders / Math.max(1, headers);
+      PostTable posts = slots.finish(all -> all.copyWith(space.scratch(), pacer), hiddenShare);
+      try {
+        posts.heads = heads == null ? null : heads.finish(all -> all, 0);
+      } catch (RuntimeException e) {
+        posts.close();
+        throw e;
+      }
+      return posts;
     }
-    for (RecordCursor sorted = sorter.sorted(); sorted.hasRecord(); ) {
-      addAuthor(sorted, pacer);
-    }
-    if (file != null) {
-      flush(file);
-    }
-
-    sorter.close();
-    double hiddenShare = (double) hiddenHeaders / Math.max(1, headers);
-    if (file == null || file.blocks() == 0) {
-      MemorySegment slots = MemorySegment.ofArray(table.array()).asSlice(0, table.size());
-      return new PostTable(
-          new RandomReads(slots).copyWith(space.scratch(), pacer), null, hiddenShare);
-    }
-    PostTable mapped =
-        new PostTable(
-            new RandomReads(file.map()).copyWith(space.scratch(), pacer), file, hiddenShare);
-    file = null;
-    return mapped;
   }
 
   /** An author's posts may not fit in memory, so their head is filled in afterwards. */
-  private void addAuthor(RecordCursor sorted, Pacer pacer) {
+  private static void addAuthor(
+      RecordCursor sorted, SlotWriter slots, @Nullable SlotWriter heads, Pacer pacer) {
     long author = sorted.get(0);
-    long first = slots();
+    long first = slots.size();
     while (sorted.isAt(author)) {
-      addUpPost(sorted, first);
-      if (file != null && table.size() >= BLOCK_BYTES) {
-        flush(file);
-        pacer.step();
+      addUpPost(sorted, first, slots);
+      slots.flushIfFull(pacer);
+    }
+    long count = slots.size() - first - 1;
+    if (count > 0) {
+      slots.fill(first, count, author);
+      if (heads != null) {
+        heads.add(count, author, 0);
+        heads.flushIfFull(pacer);
       }
-    }
-    if (slots() == first) {
-      return;
-    }
-    PostTable.writeSlot(first, slots() - first - 1, author, 0, head.clear());
-    if (first < slotsInFile) {
-      Objects.requireNonNull(file)
-          .overwrite(first * PostTable.SLOT_BYTES, head.array(), head.size());
-    } else {
-      System.arraycopy(
-          head.array(),
-          0,
-          table.array(),
-          (int) (first - slotsInFile) * PostTable.SLOT_BYTES,
-          head.size());
-    }
-  }
-
-  private long slots() {
-    return slotsInFile + table.size() / PostTable.SLOT_BYTES;
-  }
-
-  private void flush(ScratchFile to) {
-    if (table.size() > 0) {
-      to.append(table.array(), table.size());
-      slotsInFile = slots();
-      table.clear();
     }
   }
 
   /** Passes all the headers of one place in a feed, and writes what is left of them. */
-  private void addUpPost(RecordCursor sorted, long headSlot) {
+  private static void addUpPost(RecordCursor sorted, long headSlot, SlotWriter slots) {
     long author = sorted.get(0);
     long time = sorted.get(NEWEST_FIRST);
     long id = sorted.get(HIGHEST_ID_FIRST);
@@ -170,15 +133,10 @@ public final class PostTableBuilder implements AutoCloseable {
         && sorted.get(NEWEST_FIRST) == time
         && sorted.get(HIGHEST_ID_FIRST) == id);
     if (balance != 0) {
-      if (slots() == headSlot) {
-        table.put(UNWRITTEN_HEAD, 0, UNWRITTEN_HEAD.length);
+      if (slots.size() == headSlot) {
+        slots.addUnwritten();
       }
-      PostTable.writeSlot(
-          slots(),
-          FeedKey.END_OF_TIME - time,
-          Long.MAX_VALUE - id,
-          balance > 0 ? shown : hidden,
-          table);
+      slots.add(FeedKey.END_OF_TIME - time, Long.MAX_VALUE - id, balance > 0 ? shown : hidden);
     }
   }
 
@@ -188,9 +146,5 @@ public final class PostTableBuilder implements AutoCloseable {
       marks.close();
     }
     sorter.close();
-    if (file != null) {
-      file.close();
-      file = null;
-    }
   }
 }

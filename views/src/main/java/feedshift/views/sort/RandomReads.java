@@ -1,10 +1,13 @@
 package feedshift.views.sort;
 
 import feedshift.engine.CacheLoans;
+import feedshift.engine.Lines;
+import feedshift.engine.Touches;
 import feedshift.runtime.Pacer;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +22,18 @@ public final class RandomReads implements AutoCloseable {
   private static final long SLICE_BYTES = 1 << 20;
 
   private final MemorySegment original;
+  private final long size;
   private volatile MemorySegment current;
+
+  /** It is set before the copy becomes current. */
+  private long copyAddress;
+
   private CacheLoans.@Nullable Loan loan;
   private boolean isRecalled;
 
   public RandomReads(MemorySegment original) {
     this.original = original;
+    size = original.byteSize();
     current = original;
   }
 
@@ -55,6 +64,7 @@ public final class RandomReads implements AutoCloseable {
       if (isRecalled) {
         close();
       } else {
+        copyAddress = copy.address();
         current = copy;
       }
     }
@@ -71,10 +81,30 @@ public final class RandomReads implements AutoCloseable {
   }
 
   public long size() {
-    return original.byteSize();
+    return size;
   }
 
-  /** For touches and hints. What is read from it may be zeros. */
+  /**
+   * Reads a little at each of some places; see {@link Touches}. One loop for all sorts of memory
+   * would make a call for each read once it has met several, and the reads would not overlap.
+   */
+  public void touch(long[] places, int count) {
+    MemorySegment all = current;
+    long sum = 0;
+    if (all.isNative()) {
+      long address = all.address();
+      for (int i = 0; i < count; i++) {
+        sum += Lines.ALL.get(ValueLayout.JAVA_BYTE, address + Objects.checkIndex(places[i], size));
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        sum += all.get(ValueLayout.JAVA_BYTE, places[i]);
+      }
+    }
+    Touches.keep(sum);
+  }
+
+  /** For hints. What is read from it may be zeros. */
   public MemorySegment unchecked() {
     return current;
   }
@@ -85,12 +115,21 @@ public final class RandomReads implements AutoCloseable {
     "MemorySegmentReferenceEquality"
   }) // it asks whether the copy was recalled meanwhile
   public void read(long at, byte[] into, int length) {
-    MemorySegment from;
-    do {
-      from = current;
-      MemorySegment.copy(from, ValueLayout.JAVA_BYTE, at, into, 0, length);
+    MemorySegment from = current;
+    if (from != original) {
+      // Java finds out anew in each call what sort of segment it has, unless that is a constant.
+      Objects.checkFromIndexSize(at, length, size);
+      MemorySegment.copy(Lines.ALL, ValueLayout.JAVA_BYTE, copyAddress + at, into, 0, length);
       VarHandle.acquireFence();
-    } while (from != current);
+      if (from == current) {
+        return;
+      }
+    }
+    readOriginal(at, into, length);
+  }
+
+  private void readOriginal(long at, byte[] into, int length) {
+    MemorySegment.copy(original, ValueLayout.JAVA_BYTE, at, into, 0, length);
   }
 
   /** Nothing may be reading it any more. */

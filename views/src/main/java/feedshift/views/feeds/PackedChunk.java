@@ -96,19 +96,25 @@ final class PackedChunk {
       return false;
     }
     long[] times = keys.times;
+    long[] listed = keys.listedAuthors;
+    long[] ofEntries = keys.authors;
+    byte[] in = bytes;
+    BitReader.getAll(in, authorsPlace, authorIdWidth, listed, 0, authors);
     long place = fieldsPlace;
-    for (int first = 0, end = 0; first < count; first = end) {
-      end = Math.min(count, first + (first == 0 ? firstGroup : GROUP));
-      int width = (int) BitReader.get(bytes, place, BitWriter.WIDTH_BITS);
-      BitReader.getAll(bytes, place + BitWriter.WIDTH_BITS, width, times, first, end);
-      place += BitWriter.WIDTH_BITS + (long) width * (end - first);
-    }
-    BitReader.getAll(bytes, authorsPlace, authorIdWidth, keys.listedAuthors, 0, authors);
     long time = firstTime;
     long ties = 0;
-    for (int i = 0; i < count; i++) {
-      long step = times[i] >>> authorWidth;
-      keys.authors[i] = keys.listedAuthors[(int) times[i] & ~(-1 << authorWidth)];
+    int numberWidth = authorWidth;
+    // One loop, since a loop for each group takes longer to start than its few entries do.
+    for (int i = 0, all = count, groupEnd = 0, width = 0; i < all; i++) {
+      if (i == groupEnd) {
+        groupEnd += i == 0 ? firstGroup : GROUP;
+        width = (int) BitReader.get(in, place, BitWriter.WIDTH_BITS);
+        place += BitWriter.WIDTH_BITS;
+      }
+      long fields = BitReader.get(in, place, width);
+      place += width;
+      long step = fields >>> numberWidth;
+      ofEntries[i] = listed[(int) fields & ~(-1 << numberWidth)];
       ties += (step - 1) >>> 63;
       time -= step;
       times[i] = time;

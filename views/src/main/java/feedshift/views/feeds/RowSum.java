@@ -6,6 +6,7 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,25 @@ public final class RowSum {
     /** Whether a marker voids the entry that it stands at. */
     boolean isVoid;
 
+    /** For a digest: the rest of the chunk, from {@code nextKey} on, and without void entries. */
+    @Nullable ChunkKeys keys;
+
+    int nextKey;
+    int endKey;
+
+    /** Whether the chunk has not yet been asked for its keys. */
+    boolean isFresh;
+
     Part(Table.RowPart cells) {
       this.cells = cells;
+    }
+
+    /** Moves to the next of the keys, which have no tags. */
+    void takeKey(ChunkKeys from) {
+      chunk.time = from.times[nextKey];
+      chunk.id = from.ids[nextKey];
+      chunk.author = from.authors[nextKey++];
+      chunk.isRemoval = false;
     }
   }
 
@@ -109,6 +127,9 @@ public final class RowSum {
   private Chunk openChunk(Part part) {
     ByteReader cell = part.cells.value();
     bytesOpened += cell.remaining();
+    part.isFresh = true;
+    part.nextKey = 0;
+    part.endKey = 0;
     return part.chunk.open(cell);
   }
 
@@ -131,6 +152,66 @@ public final class RowSum {
         }
       }
     }
+  }
+
+  /**
+   * Hashes all the entries that are left. Most of them are the oldest run's, and lie in long
+   * stretches between the other runs', so they are read and hashed a stretch at a time.
+   */
+  public void hashInto(RowHash out) {
+    while (next()) {
+      out.add(current);
+      while (open > 0 && hashLead(out)) {}
+    }
+  }
+
+  /** Hashes the entries of one part that are newer than all of the others'. False if none is. */
+  private boolean hashLead(RowHash out) {
+    int lead = 0;
+    long others = -1;
+    for (int i = 1; i < open; i++) {
+      others = Math.max(others, Math.min(parts[i].chunk.time, parts[lead].chunk.time));
+      lead = parts[i].chunk.time > parts[lead].chunk.time ? i : lead;
+    }
+    Part part = parts[lead];
+    if (part.chunk.time <= others || part.isVoid) {
+      return false;
+    }
+    out.add(part.chunk);
+    ChunkKeys keys = part.isFresh ? readKeys(part) : part.keys;
+    int end = part.nextKey;
+    while (keys != null && end < part.endKey && keys.times[end] > others) {
+      end++;
+    }
+    if (keys != null && end > part.nextKey) {
+      out.addKeys(keys, part.nextKey, end);
+      part.nextKey = end;
+    }
+    advance(lead);
+    return true;
+  }
+
+  private ChunkKeys readKeys(Part part) {
+    ChunkKeys keys = part.keys == null ? new ChunkKeys() : part.keys;
+    part.keys = keys;
+    part.isFresh = false;
+    int rest = part.chunk.passRest(keys);
+    part.nextKey = keys.count - rest;
+    part.endKey = markers.isEmpty() ? keys.count : dropVoid(keys, part.nextKey, part.run);
+    return keys;
+  }
+
+  /** Returns where the keys that are left end. */
+  private int dropVoid(ChunkKeys keys, int from, int run) {
+    int end = from;
+    for (int i = from; i < keys.count; i++) {
+      if (!markers.voids(keys.authors[i], keys.times[i], run)) {
+        keys.times[end] = keys.times[i];
+        keys.ids[end] = keys.ids[i];
+        keys.authors[end++] = keys.authors[i];
+      }
+    }
+    return end;
   }
 
   /** Moves to the next entry or removal that no other run cancels. False at the end. */
@@ -200,6 +281,10 @@ public final class RowSum {
   private void advance(int index) {
     Part part = parts[index];
     Chunk chunk = part.chunk;
+    if (part.nextKey < part.endKey) {
+      part.takeKey(Objects.requireNonNull(part.keys));
+      return;
+    }
     while (true) {
       if (chunk.next()) {
         part.isVoid = !markers.isEmpty() && markers.voids(chunk.author, chunk.time, part.run);

@@ -139,6 +139,16 @@ final class Model {
     return cells;
   }
 
+  private void checkListedRows(Snapshot snapshot) {
+    List<Long> listed = new ArrayList<>();
+    for (long place = 0; place != Snapshot.NO_MORE_ROWS; ) {
+      int before = listed.size();
+      place = snapshot.listRows(JOINED, place, 7, listed::add);
+      assertThat(listed.size() - before).isLessThanOrEqualTo(7);
+    }
+    assertThat(listed).isEqualTo(cells(JOINED).keySet().stream().map(Key::row).distinct().toList());
+  }
+
   /** Compares every table's scan, and a sample of point and row reads. */
   void check(Snapshot snapshot, RandomGenerator random) {
     Lookups lookups = new Lookups(1);
@@ -167,6 +177,7 @@ final class Model {
         }
       }
     }
+    checkListedRows(snapshot);
     lookups.prepare();
     for (int i = 0; i < values.size(); i++) {
       assertThat(text(lookups.get(i))).isEqualTo(values.get(i));

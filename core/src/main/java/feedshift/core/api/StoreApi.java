@@ -188,6 +188,8 @@ public final class StoreApi {
    * @param tags the {@code RestaurantTag}s of further restaurants
    * @param maxBodyBytes the most that those states may take together; a store lowers it to {@link
    *     #MAX_BODY_BYTES}
+   * @param findsRestaurants whether to add the restaurants that those states name, as far as the
+   *     node can read their shards
    */
   public record GatherQuery(
       long cut,
@@ -198,7 +200,8 @@ public final class StoreApi {
       long[] restaurants,
       int[] tags,
       int maxBodyBytes,
-      @Nullable CutIdentity identity) {
+      @Nullable CutIdentity identity,
+      boolean findsRestaurants) {
     /** Enough for a few of the largest posts, and little enough not to hold other answers up. */
     public static final int MAX_BODY_BYTES = 384 * 1024;
 
@@ -217,7 +220,7 @@ public final class StoreApi {
         long[] restaurants,
         int[] tags,
         int maxBodyBytes) {
-      this(cut, epochs, posts, bodies, users, restaurants, tags, maxBodyBytes, null);
+      this(cut, epochs, posts, bodies, users, restaurants, tags, maxBodyBytes, null, false);
     }
   }
 
@@ -226,7 +229,8 @@ public final class StoreApi {
    *
    * @param bodies the {@code PostState} of each of the first posts, as many as fit in {@link
    *     GatherQuery#maxBodyBytes}, or an empty list if they were not asked for
-   * @param tagged the restaurants that were found under the tags: each one's id, then its counters
+   * @param tagged the restaurants that were found under the tags or through the posts: each one's
+   *     id, then its counters
    */
   public record Gathered(
       long[] postCounters,
@@ -236,6 +240,19 @@ public final class StoreApi {
       long[] tagged) {
     public static final int TAGGED_WIDTH = 1 + Counters.Subject.RESTAURANT.slots();
   }
+
+  /**
+   * Names the next restaurants that a shard has counters for, so that a hot set can gather them.
+   * The ids are only hints, so they are read at any cut and pass no fence.
+   */
+  public static final Method<RestaurantsQuery, Restaurants> RESTAURANTS =
+      Method.of(75, "restaurants", RestaurantsQuery.class, Restaurants.class).asStoreRead();
+
+  /** Takes 0, or the place that the same node's last answer gave. */
+  public record RestaurantsQuery(int shard, long from) {}
+
+  /** {@code next} is the place to go on from, and is negative after the last restaurant. */
+  public record Restaurants(long[] ids, long next) {}
 
   /**
    * Has a row node do reads for nobody, to show how fast it is before it serves. They pass no fence

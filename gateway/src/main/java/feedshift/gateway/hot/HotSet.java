@@ -73,7 +73,7 @@ public final class HotSet {
   public boolean fill(Values values, Cut cut, long mostStateBytes) {
     Keeper kept = keeper;
     Window window = kept == null ? null : kept.contents.window();
-    int steps = window == null || window.era() != node.era() ? -1 : window.stepsTo(cut);
+    int steps = stepsTo(cut, window);
     if (kept == null || window == null || steps < 0) {
       metrics.lateReads.inc();
       return false;
@@ -83,6 +83,16 @@ public final class HotSet {
     metrics.hits.inc(lookup.hits);
     metrics.misses.inc(lookup.misses);
     return lookup.hits > 0;
+  }
+
+  /** Whether it is likely to have every restaurant that a read at a cut may meet. */
+  public boolean hasRestaurantsAt(Cut cut) {
+    Keeper kept = keeper;
+    return kept != null && kept.hasRestaurants() && stepsTo(cut, kept.contents.window()) >= 0;
+  }
+
+  private int stepsTo(Cut cut, @Nullable Window window) {
+    return window == null || window.era() != node.era() ? -1 : window.stepsTo(cut);
   }
 
   /**

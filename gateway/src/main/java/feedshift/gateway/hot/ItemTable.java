@@ -66,6 +66,7 @@ final class ItemTable {
   private long droppedRank;
 
   private boolean sparesRestaurants;
+  private boolean hasDroppedRestaurants;
 
   /** Takes a reservation that has no memory yet, which it grows as the ring fills. */
   ItemTable(ItemIndex index, Reservation memory, long bytes) {
@@ -270,6 +271,7 @@ final class ItemTable {
     } else if (slot >= 0) {
       index.remove(slot);
       items--;
+      hasDroppedRestaurants |= ring.get(JAVA_LONG, at + POST) == Item.RESTAURANT;
     }
     tail = position + size;
   }
@@ -331,6 +333,15 @@ final class ItemTable {
     return items;
   }
 
+  /** About how many restaurants a full table spares. */
+  long roomForRestaurants() {
+    return Math.min(mostItems, ringBytes / sizeWith(0)) / SPARED_RESTAURANT_PARTS;
+  }
+
+  boolean hasDroppedRestaurants() {
+    return hasDroppedRestaurants;
+  }
+
   /** The part of the ring that has memory. */
   long backedBytes() {
     return backedBytes;
@@ -340,6 +351,7 @@ final class ItemTable {
     index.clear();
     items = 0;
     droppedRank = 0;
+    hasDroppedRestaurants = false;
     // The next record starts a turn, so the memory that the ring has is used first.
     head = Math.ceilDiv(head, ringBytes) * ringBytes;
     tail = head;

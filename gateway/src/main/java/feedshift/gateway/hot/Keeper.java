@@ -21,18 +21,22 @@ final class Keeper implements CutFollower.Listener {
   private final GatewayNode node;
   private final Loop loop;
   private final HotSetMetrics metrics;
+  private final HotSet.Stores stores;
   private final CutFollower follower;
   private final Prefetch prefetch;
   private final Item stored = new Item();
   private final Item held = new Item();
   private @Nullable WarmUp warmUp;
   private @Nullable CopySource source;
+  private @Nullable RestaurantLoad restaurants;
   private volatile boolean isWarming;
+  private volatile boolean hasRestaurants;
 
   Keeper(GatewayNode node, Loop loop, long budget, HotSet.Stores stores, HotSetMetrics metrics) {
     this.node = node;
     this.loop = loop;
     this.metrics = metrics;
+    this.stores = stores;
     contents = new Contents(node.host()::reserve, node.host()::wallMillis, budget);
     follower = new CutFollower(node, loop, contents, budget, metrics, this);
     prefetch = new Prefetch(node, contents, stores);
@@ -44,15 +48,25 @@ final class Keeper implements CutFollower.Listener {
     return isWarming;
   }
 
+  /** Safe on any thread. */
+  boolean hasRestaurants() {
+    return hasRestaurants;
+  }
+
   @Override
   public void restarted(@Nullable Cut first) {
     if (warmUp != null) {
       warmUp.cancel();
       warmUp = null;
     }
+    if (restaurants != null) {
+      restaurants.cancel();
+      restaurants = null;
+    }
     source = first == null ? null : new CopySource(node, contents, loop.random().nextLong() | 1);
     if (first != null && !contents.hasAllKeys()) {
       warmUp = new WarmUp(node, loop, contents, this::state, follower::replayAll);
+      restaurants = new RestaurantLoad(node, loop, contents, stores, first);
     }
   }
 
@@ -64,6 +78,10 @@ final class Keeper implements CutFollower.Listener {
   @Override
   public void progressed() {
     isWarming = source != null && state().isWarming();
+    hasRestaurants =
+        source != null
+            && (restaurants == null || restaurants.isWhole())
+            && !contents.table.hasDroppedRestaurants();
   }
 
   HotSetApi.SetState state() {

@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
  * page's do. What cannot be gathered now is left to the first page that misses it.
  */
 final class Prefetch {
-  private static final int KEYS_PER_GATHER = 512;
+  static final int KEYS_PER_GATHER = 512;
   private static final int MOST_GATHERS = 2;
   private static final int MOST_WAITING = 64 * KEYS_PER_GATHER;
 

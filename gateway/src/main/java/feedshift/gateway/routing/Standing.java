@@ -41,8 +41,12 @@ public final class Standing {
 
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
 
-  /** How late a gateway's loops have run in the last seconds, in percent. */
-  public record Health(int node, int percent, boolean isReady) {}
+  /**
+   * How late a gateway's loops have run in the last seconds, in percent.
+   *
+   * @param warmingPercent what it would be for the filling of its hot set alone
+   */
+  public record Health(int node, int percent, boolean isReady, int warmingPercent) {}
 
   static final Method<Method.None, Health> HEALTH =
       Method.of(119, "gateway_health", Method.None.class, Health.class);
@@ -88,6 +92,7 @@ public final class Standing {
   private final Dc dc;
   private volatile Wish wish;
   private volatile double latePercent;
+  private volatile double warmingPercent;
 
   /** A gateway that goes by its kind alone, until {@link #watch} is called. */
   public Standing(Host host, Layout layout) {
@@ -109,8 +114,7 @@ public final class Standing {
     host.serve(
         HEALTH,
         (_, _) ->
-            CompletableFuture.completedFuture(
-                new Health(host.node(), (int) latePercent, isReady.getAsBoolean())));
+CompletableFuture.completedFuture(ownHealth(isReady.getAsBoolean())));
     GaugeWithCallback.builder()
         .name("feedshift_gateway_late_ratio")
         .help("The share of the last second in which the gateway's slowest loop ran over 3 ms late")
@@ -131,6 +135,10 @@ public final class Standing {
         })
         .register(host.metrics());
     loop.execute(new Watch(loop, percent, isWarming)::review);
+  }
+
+  private Health ownHealth(boolean isReady) {
+    return new Health(host.node(), (int) latePercent, isReady, (int) warmingPercent);
   }
 
   /** Whether its loops have lately run late most of the time. */
@@ -196,7 +204,9 @@ public final class Standing {
     }
 
     void review() {
-      int now = Math.max(percent.getAsInt(), isWarming.getAsBoolean() ? WARMING_PERCENT : 0);
+      warmingPercent =
+          isWarming.getAsBoolean() ? WARMING_PERCENT : warmingPercent * KEPT_AT_EACH_REVIEW;
+      double now = Math.max(percent.getAsInt(), warmingPercent);
       latePercent = Math.max(now, latePercent * KEPT_AT_EACH_REVIEW);
       String kind = kindByFile();
       if (kind == null && latePercent <= Weights.ON_TIME_PERCENT) {
@@ -224,7 +234,7 @@ public final class Standing {
             Method.NONE,
             PEER_TIMEOUT,
             health -> note(peer, health),
-            _ -> note(peer, new Health(peer, 0, false)));
+            _ -> note(peer, new Health(peer, 0, false, 0)));
       }
     }
 
@@ -235,13 +245,17 @@ public final class Standing {
 
     private int weight(@Nullable String kind, boolean ofWrites, int[] peers) {
       List<Health> figures = new ArrayList<>();
-      figures.add(new Health(host.node(), (int) latePercent, true));
+      figures.add(ownHealth(true));
       Arrays.stream(peers).mapToObj(heard::get).forEach(figures::add);
+      // A gateway for writes has no hot set, so it is no better for reads than one that fills its
+      // own.
+      int withoutSet =
+          ofWrites ? 0 : figures.stream().mapToInt(Health::warmingPercent).max().orElseThrow();
       List<Weights.Member> members =
           figures.stream()
               .map(it ->
                   new Weights.Member(
-                      it.percent(),
+                      Math.max(it.percent(), layout.isWriteGateway(it.node()) ? withoutSet : 0),
                       it.isReady(),
                       kind == null || layout.isWriteGateway(it.node()) == ofWrites))
               .toList();

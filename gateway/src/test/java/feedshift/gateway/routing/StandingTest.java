@@ -133,6 +133,18 @@ class StandingTest {
   }
 
   @Test
+  void gatewaysForWritesTakeNoReadsFromThoseThatCopyAHotSet() {
+    Arrays.fill(isWarming, 1, READERS, true);
+    starve(2000, Map.of());
+    assertThat(weights(READS).subList(READERS, GATEWAYS)).containsOnly(0);
+    Arrays.fill(isWarming, false);
+    for (int look = 0; look < 20; look++) {
+      starve(200, Map.of());
+      assertThat(weights(READS).subList(READERS, GATEWAYS)).containsOnly(0);
+    }
+  }
+
+  @Test
   void noneStandsAsideWhenAllAreStarved() {
     Map<Integer, Integer> all = new HashMap<>();
     IntStream.range(0, GATEWAYS).forEach(node -> all.put(node, 20 + node));

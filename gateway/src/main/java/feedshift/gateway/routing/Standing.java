@@ -112,9 +112,7 @@ public final class Standing {
     List<Lateness> loops = watched.stream().map(it -> new Lateness(host, it)).toList();
     IntSupplier percent = () -> loops.stream().mapToInt(Lateness::percent).max().orElseThrow();
     host.serve(
-        HEALTH,
-        (_, _) ->
-CompletableFuture.completedFuture(ownHealth(isReady.getAsBoolean())));
+        HEALTH, (_, _) -> CompletableFuture.completedFuture(ownHealth(isReady.getAsBoolean())));
     GaugeWithCallback.builder()
         .name("feedshift_gateway_late_ratio")
         .help("The share of the last second in which the gateway's slowest loop ran over 3 ms late")

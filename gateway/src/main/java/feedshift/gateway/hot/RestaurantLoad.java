@@ -29,6 +29,14 @@ final class RestaurantLoad {
   /** After a power cut, the set starts long before the stores answer. */
   private static final Duration RETRY = Duration.ofMillis(250);
 
+  /** A slower gather shows that the store or the gateway has too little time for pages. */
+  private static final long PROMPT_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A shard then rests for so many times the excess. */
+  private static final int REST_FACTOR = 8;
+
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(4).toNanos();
+
   private final GatewayNode node;
   private final Loop loop;
   private final Contents contents;
@@ -157,17 +165,20 @@ final class RestaurantLoad {
         loop.execute(this::goOn);
         return;
       }
+      long began = node.host().nanoTime();
       // The set takes the answer in a task of its own, which comes before this one.
-      stores.gather(values, cut, () -> loop.execute(() -> gathered(keys, from)));
+      stores.gather(values, cut, () -> loop.execute(() -> gathered(keys, from, began)));
     }
 
-    private void gathered(LongArrayList keys, int from) {
+    private void gathered(LongArrayList keys, int from, long began) {
+      long excess = node.host().nanoTime() - began - PROMPT_NANOS;
+      Duration rest = Duration.ofNanos(Math.clamp(REST_FACTOR * excess, 0, LONGEST_REST_NANOS));
       if (keys.longStream().allMatch(RestaurantLoad.this::isKnown)) {
         room -= keys.size();
-        goOn();
+        loop.schedule(rest, this::goOn);
       } else {
         taken = from;
-        loop.schedule(RETRY, this::goOn);
+        loop.schedule(rest.plus(RETRY), this::goOn);
       }
     }
   }

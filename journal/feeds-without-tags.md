@@ -1,6 +1,6 @@
 # Feeds without tags
 
-Current, since release 0.12.0. **A row copy is 25.0% smaller than 0.9.3's, and a list copy 11%.** With the benchmark's random ids a row copy takes 48 GB, so it misses the goal of 40. With Snowflake ids it meets it.
+Current, since release 0.12.0, but most pages that miss a set [no longer take the third trip](cold-pages.md). **A row copy is 25.0% smaller than 0.9.3's, and a list copy 11%.** With the benchmark's random ids a row copy takes 48 GB, so it misses the goal of 40. With Snowflake ids it meets it.
 
 ## The problem
 

@@ -141,7 +141,7 @@ A store node's workers apply cuts for milliseconds at a time, at the priority of
 | at 19 | 0.64, 0.67 | 34 |
 
 I had expected the long turns to be enough. They changed nothing, perhaps because a reader that has just run is not yet owed the core again.
-Workers now run at 5, which still leaves them three times the share of a compaction. That holds only for a store node with a machine of its own. Where nodes share one, their cuts would wait for every other process.
+Workers now run at 5, which still leaves them three times the share of a compaction. That held only for a store node with a machine of its own, and [now holds on a large shared one too](heavy-cuts.md).
 **This was measured only in the model, not on a cluster.**
 
 Both hand-overs of a read remain. A cold read goes to a disk reader, so that the network thread never waits for the disk.

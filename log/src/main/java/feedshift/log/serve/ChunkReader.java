@@ -22,7 +22,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.views.changes.ChangeSet;
 import feedshift.views.changes.ChangeWriter;
 import feedshift.views.changes.RangeEvents;
-import feedshift.views.directory.PostDirectory;
+import feedshift.views.directory.RangeSiblings;
 import feedshift.views.optional.ViewChanges;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ final class ChunkReader {
         chunk(
             query,
             stops.getFirst(),
-            (posts, to, once) -> new RangeEvents(posts, from, to, once),
+            (siblings, once) -> new RangeEvents(siblings.byStream(), once),
             // An implied delete raises no counter.
             events ->
                 (event, stream, offset, counts) ->
@@ -97,7 +97,7 @@ final class ChunkReader {
 
   @FunctionalInterface
   private interface NewWriter<W> {
-    W open(PostDirectory posts, Place to, boolean sendsMarksOnce);
+    W open(RangeSiblings siblings, boolean sendsMarksOnce);
   }
 
   /** A writer that has had the events up to a place. */
@@ -107,9 +107,10 @@ final class ChunkReader {
   private <W> Chunk<W> chunk(
       ChangesQuery query, Place stop, NewWriter<W> newWriter, Function<W, CountingVisitor> adding) {
     Place from = query.from();
-    Place to = affordable(from, stop);
+    RangeSiblings siblings = affordable(from, stop);
+    Place to = siblings.to();
     boolean sendsMarksOnce = partition.layout().isAtLeast(ClusterVersion.V0_13_0);
-    W writer = directory.read(to, posts -> newWriter.open(posts, to, sendsMarksOnce));
+    W writer = newWriter.open(siblings, sendsMarksOnce);
     CountingVisitor out = adding.apply(writer);
     UnaryOperator<EventView> form = formForStores(from, to);
     ChunkLimit limit = new ChunkLimit(from, orFirst(query.sharding()), chunkBytes);
@@ -127,9 +128,9 @@ final class ChunkReader {
         : chunk(query, limit.reached(), newWriter, adding);
   }
 
-  private Place affordable(Place from, Place stop) {
+  private RangeSiblings affordable(Place from, Place stop) {
     return directory.read(
-        stop, posts -> posts.stopAfter(from, stop, chunkBytes / CHUNK_BYTES_PER_WORK));
+        stop, posts -> posts.siblingsWithin(from, stop, chunkBytes / CHUNK_BYTES_PER_WORK));
   }
 
   /** Where a replay's first chunk ends, and then the next few. */
@@ -152,11 +153,11 @@ final class ChunkReader {
     Place from = query.from();
     Sharding sharding = orFirst(query.sharding());
     if (view != null) {
-      Place to = affordable(from, stop);
+      RangeSiblings siblings = affordable(from, stop);
+      Place to = siblings.to();
       UnaryOperator<EventView> form = formForStores(from, to);
       var edition = new ViewApi.Edition(view, query.viewKey());
-      ViewChanges changes =
-          directory.read(to, posts -> new ViewChanges(edition, sharding, posts, from, to));
+      ViewChanges changes = new ViewChanges(edition, sharding, from, siblings);
       read(from, to, (event, stream, offset, _) -> changes.add(form.apply(event), stream, offset));
       return derived(from, to, changes.finish());
     }
@@ -164,7 +165,9 @@ final class ChunkReader {
         chunk(
             query,
             stop,
-            (posts, to, once) -> new ChangeWriter(sharding, posts, from, to).sendingMarksOnce(once),
+            (siblings, once) ->
+                new ChangeWriter(sharding, siblings.byStream(), from, siblings.to())
+                    .sendingMarksOnce(once),
             writer -> writer::add);
     return derived(from, chunk.to, chunk.writer.finish(partition.host().heapBytes() / 128));
   }

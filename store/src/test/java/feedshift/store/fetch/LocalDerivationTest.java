@@ -47,7 +47,7 @@ class LocalDerivationTest {
     derived =
         new Changes(TO, changes.headers(), List.of(changes.shards()), List.of(), 2).withChecksums();
 
-    RangeEvents events = new RangeEvents(directory, FROM, TO, false);
+    RangeEvents events = new RangeEvents(directory.siblingsWithin(FROM, TO, 1).byStream(), false);
     events.add(event, Dc.WEST, 5, true);
     packed = Changes.underived(TO, events.finish(), List.of(), 2, null);
   }

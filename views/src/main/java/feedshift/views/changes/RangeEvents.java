@@ -41,14 +41,13 @@ public final class RangeEvents {
   private long expected = -1;
 
   /**
-   * Takes a directory that covers the range's end. It is not used afterwards.
+   * Takes each stream's {@link PostDirectory#siblings} in the range.
    *
    * @param sendsMarksOnce see {@link ChangeWriter#sendingMarksOnce}. The log decides that, since it
    *     chooses the range's length
    */
-  public RangeEvents(PostDirectory directory, Place from, Place to, boolean sendsMarksOnce) {
-    for (Dc stream : STREAMS) {
-      Long2ObjectMap<List<PostRecord>> siblings = directory.siblings(stream, from, to);
+  public RangeEvents(List<Long2ObjectMap<List<PostRecord>>> byStream, boolean sendsMarksOnce) {
+    for (Long2ObjectMap<List<PostRecord>> siblings : byStream) {
       piece.putVarLong(siblings.size());
       for (var entry : siblings.long2ObjectEntrySet()) {
         piece

@@ -11,6 +11,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.views.changes.ChangeSet;
 import feedshift.views.directory.PostDirectory;
 import feedshift.views.directory.PostRecord;
+import feedshift.views.directory.RangeSiblings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
@@ -39,14 +40,19 @@ public final class ViewChanges {
   /** Takes a directory that covers the range's end. It is not used afterwards. */
   public ViewChanges(
       ViewApi.Edition edition, Sharding sharding, PostDirectory directory, Place from, Place to) {
+    this(edition, sharding, from, directory.siblingsWithin(from, to, Long.MAX_VALUE));
+  }
+
+  /** For the range that ends where the siblings do. */
+  public ViewChanges(
+      ViewApi.Edition edition, Sharding sharding, Place from, RangeSiblings siblings) {
     view = edition.view();
     owners = new OwnerHash(edition.key());
     this.sharding = sharding;
     derivation = Derivation.of(view);
     start = from;
-    end = to;
-    siblingsByStream =
-        Arrays.stream(Dc.values()).map(dc -> directory.siblings(dc, from, to)).toList();
+    end = siblings.to();
+    siblingsByStream = siblings.byStream();
     slices = new ByteWriter[sharding.count()];
     Arrays.setAll(slices, _ -> new ByteWriter(0));
   }

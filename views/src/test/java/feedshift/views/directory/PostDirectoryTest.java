@@ -112,6 +112,20 @@ class PostDirectoryTest {
   }
 
   @Test
+  void aRangeThatItsWorkEndsEarlyIsWalkedOnce() {
+    Place from = new Place(0, 0);
+    PostDirectory bounded = new PostDirectory(snapshot, SPREAD, from);
+    RangeSiblings part = bounded.siblingsWithin(from, end, 200);
+    PostDirectory plain = new PostDirectory(snapshot, SPREAD, from);
+
+    assertThat(part.to().east()).isBetween(1L, end.east() - 1);
+    assertThat(part.byStream())
+        .containsExactly(
+            plain.siblings(Dc.EAST, from, part.to()), plain.siblings(Dc.WEST, from, part.to()));
+    assertThat(bounded.work()).isEqualTo(plain.work());
+  }
+
+  @Test
   void deletedTextsCountOnceHoweverLittleMemoryThereIs() {
     long expected =
         byPostAt(end).values().stream()

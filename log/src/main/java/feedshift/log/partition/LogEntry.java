@@ -37,6 +37,14 @@ public final class LogEntry {
     void visit(EventView event, Dc stream, long offset, long verdict);
   }
 
+  /** Is offered each event's bytes first, so that only those which it leaves need a view. */
+  @FunctionalInterface
+  public interface Shortcut {
+    Shortcut NONE = (_, _, _, _, _, _) -> false;
+
+    boolean takes(byte[] bytes, int at, int length, Dc stream, long offset, long verdict);
+  }
+
   private final byte[] bytes;
   private final Dc stream;
   private final LogPoint after;
@@ -127,6 +135,10 @@ public final class LogEntry {
 
   /** Visits the events that {@code to} holds and {@code from} does not. */
   public void forEach(Place from, Place to, Visitor visitor) {
+    forEach(from, to, Shortcut.NONE, visitor);
+  }
+
+  void forEach(Place from, Place to, Shortcut shortcut, Visitor visitor) {
     long first = after.place().position(stream) - count;
     long skipped = from.position(stream) - first;
     long wanted = Math.min(count, to.position(stream) - first);
@@ -142,10 +154,10 @@ public final class LogEntry {
         verdict = Bytes.getLong(bytes, nextVerdict + Integer.BYTES);
         nextVerdict += VERDICT_BYTES;
       }
-      if (i < skipped) {
-        in.skip(in.getSize());
-      } else {
-        visitor.visit(event.wrapNext(in), stream, first + i, verdict);
+      int length = in.getSize();
+      int at = in.skip(length);
+      if (i >= skipped && !shortcut.takes(bytes, at, length, stream, first + i, verdict)) {
+        visitor.visit(event.wrap(bytes, at, length), stream, first + i, verdict);
       }
     }
   }

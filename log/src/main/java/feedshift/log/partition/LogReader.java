@@ -69,6 +69,11 @@ public final class LogReader {
 
   /** Visits a committed range's events, in the log's order. */
   public void forEach(Place from, Place to, LogEntry.Visitor visitor) {
+    forEach(from, to, LogEntry.Shortcut.NONE, visitor);
+  }
+
+  /** The same for the events that a shortcut leaves. */
+  public void forEach(Place from, Place to, LogEntry.Shortcut shortcut, LogEntry.Visitor visitor) {
     if (from.equals(to)) {
       return;
     }
@@ -80,7 +85,7 @@ public final class LogReader {
           readFromDisk(
               first,
               entry -> {
-                entry.forEach(from, to, visitor);
+                entry.forEach(from, to, shortcut, visitor);
                 return entry.after().index() < lastOnDisk && !finishes(entry.after(), from, to);
               });
       if (finishes(last, from, to)) {
@@ -88,7 +93,7 @@ public final class LogReader {
       }
     }
     for (RecentEntries.Held held : window.from(point -> point.index() >= first)) {
-      held.entry().forEach(from, to, visitor);
+      held.entry().forEach(from, to, shortcut, visitor);
       if (finishes(held.entry().after(), from, to)) {
         return;
       }

@@ -49,6 +49,12 @@ final class ChunkReader {
     void visit(EventView event, Dc stream, long offset, boolean counts);
   }
 
+  /** A {@link LogEntry.Shortcut}. It may take only events that have no text. */
+  @FunctionalInterface
+  private interface CountingShortcut {
+    boolean takes(byte[] bytes, int at, int length, Dc stream, long offset, boolean counts);
+  }
+
   private final Partition partition;
   private final LogReader reader;
   private final IndexKeeper indexKeeper;
@@ -86,6 +92,7 @@ final class ChunkReader {
             query,
             stops.getFirst(),
             (siblings, once) -> new RangeEvents(siblings.byStream(), once),
+            events -> events::addIfShort,
             // An implied delete raises no counter.
             events ->
                 (event, stream, offset, counts) ->
@@ -105,7 +112,11 @@ final class ChunkReader {
 
   /** Gives a writer as much of a range as one call can afford. */
   private <W> Chunk<W> chunk(
-      ChangesQuery query, Place stop, NewWriter<W> newWriter, Function<W, CountingVisitor> adding) {
+      ChangesQuery query,
+      Place stop,
+      NewWriter<W> newWriter,
+      Function<W, @Nullable CountingShortcut> copying,
+      Function<W, CountingVisitor> adding) {
     Place from = query.from();
     RangeSiblings siblings = affordable(from, stop);
     Place to = siblings.to();
@@ -117,6 +128,7 @@ final class ChunkReader {
     scan(
         from,
         to,
+        sendsMarksOnce ? copying.apply(writer) : null,
         (event, stream, offset, counts) -> {
           if (sendsMarksOnce || limit.admits(event, stream, offset)) {
             out.visit(form.apply(event), stream, offset, counts);
@@ -125,7 +137,7 @@ final class ChunkReader {
     // What an event changes depends on where its range ends, so a shorter one starts anew.
     return sendsMarksOnce || limit.reached().equals(to)
         ? new Chunk<>(to, writer)
-        : chunk(query, limit.reached(), newWriter, adding);
+        : chunk(query, limit.reached(), newWriter, copying, adding);
   }
 
   private RangeSiblings affordable(Place from, Place stop) {
@@ -168,6 +180,7 @@ final class ChunkReader {
             (siblings, once) ->
                 new ChangeWriter(sharding, siblings.byStream(), from, siblings.to())
                     .sendingMarksOnce(once),
+            _ -> null,
             writer -> writer::add);
     return derived(from, chunk.to, chunk.writer.finish(partition.host().heapBytes() / 128));
   }
@@ -210,28 +223,48 @@ final class ChunkReader {
 
   /** Visits a range's events. A pair of twins counts in the first range whose end holds either. */
   private void scan(Place from, Place to, CountingVisitor visitor) {
-    LongSet countedByTwins = indexKeeper.index().countedByTwins(from, to);
-    long mirroredEnd = partition.mirroredPosition(to);
-    Dc home = partition.home();
+    scan(from, to, null, visitor);
+  }
+
+  private void scan(
+      Place from, Place to, @Nullable CountingShortcut shortcut, CountingVisitor visitor) {
+    Twins twins =
+        new Twins(
+            partition.home(),
+            partition.mirroredPosition(to),
+            indexKeeper.index().countedByTwins(from, to));
     read(
         from,
         to,
-        (event, stream, offset, verdict) -> {
-          boolean counts =
-              stream == home
-                  ? verdict == LogEntry.FIRST || verdict >= mirroredEnd
-                  : verdict == LogEntry.FIRST
-                      && (countedByTwins.isEmpty() || !countedByTwins.contains(offset));
-          visitor.visit(event, stream, offset, counts);
-        });
+        shortcut == null
+            ? LogEntry.Shortcut.NONE
+            : (bytes, at, length, stream, offset, verdict) ->
+                shortcut.takes(
+                    bytes, at, length, stream, offset, twins.counts(stream, offset, verdict)),
+        (event, stream, offset, verdict) ->
+            visitor.visit(event, stream, offset, twins.counts(stream, offset, verdict)));
+  }
+
+  private record Twins(Dc home, long mirroredEnd, LongSet countedByTwins) {
+    boolean counts(Dc stream, long offset, long verdict) {
+      return stream == home
+          ? verdict == LogEntry.FIRST || verdict >= mirroredEnd
+          : verdict == LogEntry.FIRST
+              && (countedByTwins.isEmpty() || !countedByTwins.contains(offset));
+    }
   }
 
   /** Visits events that are about to leave this node. None may be erased and not deleted. */
   void read(Place from, Place to, LogEntry.Visitor visitor) {
+    read(from, to, LogEntry.Shortcut.NONE, visitor);
+  }
+
+  private void read(Place from, Place to, LogEntry.Shortcut shortcut, LogEntry.Visitor visitor) {
     List<Event> implied = new ArrayList<>();
     reader.forEach(
         from,
         to,
+        shortcut,
         (event, stream, offset, verdict) -> {
           if (event.isErased()) {
             implied.add(ImpliedDelete.of(event));

@@ -6,6 +6,7 @@ import feedshift.core.config.Sharding;
 import feedshift.core.event.Event;
 import feedshift.core.event.EventType;
 import feedshift.core.event.EventView;
+import feedshift.core.event.ShortEvent;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.directory.PostDirectory;
@@ -61,21 +62,48 @@ public final class RangeEvents {
 
   /** Takes what {@link ChangeWriter#add} takes. */
   public void add(EventView event, Dc stream, long offset, boolean counts) {
+    begin(stream, offset, counts);
+    if (event.type() == EventType.LIKE || event.type() == EventType.UNLIKE) {
+      putLike(event.type() == EventType.LIKE, event.actor(), event.subject(), event.post());
+    } else {
+      piece.putSized(event.array(), event.offset(), event.length());
+    }
+  }
+
+  /** Does the same for a {@link ShortEvent}'s bytes. It adds no other event, and returns false. */
+  public boolean addIfShort(
+      byte[] bytes, int at, int length, Dc stream, long offset, boolean counts) {
+    if (ShortEvent.isLikeOrUnlike(bytes, at, length)) {
+      begin(stream, offset, counts);
+      putLike(
+          ShortEvent.is(EventType.LIKE, bytes, at),
+          ShortEvent.actor(bytes, at),
+          ShortEvent.subject(bytes, at),
+          ShortEvent.post(bytes, at, length));
+      return true;
+    }
+    if (ShortEvent.isFollowOrUnfollow(bytes, at, length)) {
+      begin(stream, offset, counts);
+      piece.putSized(bytes, at, length);
+      return true;
+    }
+    return false;
+  }
+
+  private void begin(Dc stream, long offset, boolean counts) {
+    if (piece.size() >= PIECE_BYTES) {
+      endPiece();
+    }
     long code = offset << 2 | stream.ordinal() << 1 | (counts ? 1 : 0);
     if (code != expected) {
       piece.putVarLong(JUMP).putVarLong(code);
     }
     expected = following(code);
-    if (event.type() == EventType.LIKE || event.type() == EventType.UNLIKE) {
-      // It only raises counters, so its id and time would be two fifths of its bytes for nothing.
-      piece.putByte(event.type() == EventType.LIKE ? LIKE : UNLIKE);
-      piece.putLong(event.actor()).putLong(event.subject()).putLong(event.post());
-    } else {
-      piece.putSized(event.array(), event.offset(), event.length());
-    }
-    if (piece.size() >= PIECE_BYTES) {
-      endPiece();
-    }
+  }
+
+  /** It only raises counters, so its id and time would be two fifths of its bytes for nothing. */
+  private void putLike(boolean isLike, long actor, long author, long post) {
+    piece.putByte(isLike ? LIKE : UNLIKE).putLong(actor).putLong(author).putLong(post);
   }
 
   /** The code of the same stream's next event, if it counts alike. */

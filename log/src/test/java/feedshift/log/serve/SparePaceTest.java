@@ -14,26 +14,26 @@ class SparePaceTest {
   private final SparePace pace = new SparePace(() -> times, now);
 
   @Test
-  void itRisesOnlyWhileHalfOfTheMachineIsIdleAndFallsFaster() {
-    assertThat(after(10, 45)).isEqualTo(SparePace.LEAST);
-    assertThat(after(2, 60)).isStrictlyBetween(SparePace.LEAST, SparePace.MOST);
-    assertThat(after(2, 60)).isEqualTo(SparePace.MOST);
-    assertThat(after(2, 30)).isCloseTo(SparePace.LEAST, within(1e-9));
+  void itFollowsTheIdleShareWithinSecondsButNeverStops() {
+    assertThat(after(3, 60)).isCloseTo(0.6, within(0.02));
+    assertThat(after(3, 20)).isCloseTo(0.2, within(0.02));
+    assertThat(after(3, 0)).isEqualTo(SparePace.LEAST);
+    assertThat(after(3, 45)).isCloseTo(0.45, within(0.02));
   }
 
   @Test
-  void eachReplayBeginsAtTheLeastPace() {
-    assertThat(pace.at(now)).isEqualTo(SparePace.LEAST);
-    assertThat(after(10, 100)).isEqualTo(SparePace.MOST);
+  void eachReplayBeginsAtTheUsualPace() {
+    assertThat(pace.at(now)).isEqualTo(SparePace.USUAL);
+    assertThat(after(10, 100)).isGreaterThan(0.9);
     times = new CpuTimes(times.total() + 6000, times.idle() + 6000, 0);
-    assertThat(pace.at(now + 60 * SECOND)).isEqualTo(SparePace.LEAST);
+    assertThat(pace.at(now + 60 * SECOND)).isEqualTo(SparePace.USUAL);
   }
 
   @Test
-  void aMachineThatDoesNotTellKeepsTheLeastPace() {
+  void aMachineThatDoesNotTellKeepsTheUsualPace() {
     SparePace blind = new SparePace(() -> CpuTimes.UNKNOWN, 0);
     for (int second = 0; second < 10; second++) {
-      assertThat(blind.at(second * SECOND)).isEqualTo(SparePace.LEAST);
+      assertThat(blind.at(second * SECOND)).isEqualTo(SparePace.USUAL);
     }
   }
 

@@ -2,6 +2,7 @@ package feedshift.store.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.api.FlowApi.Pace;
 import feedshift.core.api.FlowApi.PaceBounds;
 import feedshift.core.api.LogApi;
 import feedshift.core.config.ClusterConfig;
@@ -66,6 +67,10 @@ class RelaysTest {
   private long askedForEvents;
   private int slowFollower = -1;
   private IntPredicate declines = _ -> false;
+
+  /** What each log node says that its machine can spare. */
+  private double @Nullable [] sparePaces;
+
   private int deriving;
   private int mostAtOnce;
   private final int[] wholeChunksOf = new int[LOG_NODES + ROW_NODES];
@@ -136,6 +141,29 @@ class RelaysTest {
     assertEachChunkWasDerivedOnce();
     assertThat(sentBy[follower]).isLessThan(ONE_COPY / 5);
     assertThat(sentBy[0]).as("by the leader").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aBusyFollowersChunksPassToTheOtherThoughItAnswersAsFast(int follower) {
+    sparePaces =
+        IntStream.range(0, LOG_NODES).mapToDouble(it -> it == follower ? 0.2 : 0.5).toArray();
+    startAll();
+    await(all());
+    assertEachChunkWasDerivedOnce();
+    assertThat(sentBy[follower]).isBetween(ONE_COPY / 50, ONE_COPY / 10);
+    assertThat(sentBy[0]).as("by a node that only leads").isZero();
+  }
+
+  @Test
+  void aLeaderThatIsKnownToBeIdleRelievesBusyFollowers() {
+    sparePaces = new double[] {0.5, 0.2, 0.2};
+    declines = replica -> replica != 0;
+    startAll();
+    world.runUntil(() -> sentBy[0] > 0, Duration.ofSeconds(1));
+    declines = _ -> false;
+    await(all());
+    assertThat(sentBy[0]).isGreaterThan(ONE_COPY * 2 / 3);
   }
 
   @ParameterizedTest
@@ -475,7 +503,10 @@ class RelaysTest {
           if (isDamaged.test(replica, from)) {
             changes.shards().forEach(slice -> slice[1]++);
           }
-          answer.complete(changes);
+          answer.complete(
+              sparePaces == null
+                  ? changes
+                  : changes.at(new Pace(sparePaces[replica], replica, Pace.PROCESSORS)));
         });
     return answer;
   }

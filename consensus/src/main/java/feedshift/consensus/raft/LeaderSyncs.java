@@ -25,7 +25,6 @@ final class LeaderSyncs {
   private final Consumer<Runnable> runStep;
   private Stage stage = Stage.IDLE;
   private long startedMillis;
-  private long startedNanos;
 
   LeaderSyncs(ReplicaState state, RaftStorage storage, Consumer<Runnable> runStep) {
     group = state.group();
@@ -62,7 +61,6 @@ final class LeaderSyncs {
 
   private void runBeside(PendingSync sync) {
     stage = Stage.RUNNING;
-    startedNanos = System.nanoTime();
     startedMillis = group.millis();
     group
         .host()
@@ -77,7 +75,5 @@ final class LeaderSyncs {
     stage = Stage.IDLE;
     storage.attempt(log::awaitSync);
     fitness.synced(nanos);
-    feedshift.runtime.Probe.add("lead.sync", nanos);
-    feedshift.runtime.Probe.add("lead.syncAll", System.nanoTime() - startedNanos);
   }
 }

@@ -32,12 +32,7 @@ public record Threads(Consumer<Throwable> crash) {
   /** Runs a task where Netty would otherwise log its failure and carry on. */
   public void guard(Runnable task) {
     try {
-      long began = System.nanoTime();
       task.run();
-      long took = System.nanoTime() - began;
-      if (took > 4_000_000 && feedshift.runtime.Probe.isOn) {
-        feedshift.runtime.Probe.add("step." + task.getClass().getName().replaceAll(".*\\.|/.*|.Lambda", ""), took);
-      }
     } catch (Throwable e) {
       crash.accept(e);
     }
@@ -46,15 +41,7 @@ public record Threads(Consumer<Throwable> crash) {
   /** Queues a guarded task, or drops it if the loop has stopped. */
   public void execute(EventLoop loop, Runnable task) {
     try {
-      long queued = System.nanoTime();
-      boolean isTimed = feedshift.runtime.Probe.isOn && !loop.inEventLoop();
-      loop.execute(() -> {
-        if (isTimed) {
-          char kind = Thread.currentThread().getName().charAt(0);
-          feedshift.runtime.Probe.add(kind == 'n' ? "wake.net" : kind == 'b' ? "wake.bulk" : "wake.loop", System.nanoTime() - queued);
-        }
-        guard(task);
-      });
+      loop.execute(() -> guard(task));
     } catch (RejectedExecutionException e) {
       if (!loop.isShuttingDown()) {
         throw e;

@@ -43,7 +43,7 @@ final class ReplicaBalance {
   int next(int partition) {
     int[] nodes = layout.logReplicas(dc, partition);
     // A node that has told its pace follows elsewhere, so it is no more a leader than the others.
-    int first = feedshift.runtime.Probe.knob("old", 0) + feedshift.runtime.Probe.knob("two", 0) == 0 && paceByNode.containsKey(nodes[LEADER]) ? LEADER : LEADER + 1;
+    int first = paceByNode.containsKey(nodes[LEADER]) ? LEADER : LEADER + 1;
     double[] weights = weightsOf(Arrays.copyOfRange(nodes, first, nodes.length));
     double sum = Arrays.stream(weights).sum();
     double[] chunks = owed[partition];
@@ -62,10 +62,10 @@ final class ReplicaBalance {
     boolean knowsTimes = Arrays.stream(nodes).allMatch(node -> nanosByNode.get(node) > 0);
     double[] weights = new double[nodes.length];
     for (int i = 0; i < nodes.length; i++) {
-      double room = knowsPaces ? Math.pow(paceByNode.get(nodes[i]), feedshift.runtime.Probe.knob("old", 0) > 0 ? 0 : feedshift.runtime.Probe.knob("exp", PACE_EXPONENT)) : 1;
+      double room = knowsPaces ? Math.pow(paceByNode.get(nodes[i]), PACE_EXPONENT) : 1;
       weights[i] = knowsTimes ? room / (double) nanosByNode.get(nodes[i]) : room;
     }
-    double least = feedshift.runtime.Probe.knob("least", LEAST_WEIGHT) * Arrays.stream(weights).max().orElseThrow();
+    double least = LEAST_WEIGHT * Arrays.stream(weights).max().orElseThrow();
     return Arrays.stream(weights).map(weight -> Math.max(weight, least)).toArray();
   }
 

@@ -1,6 +1,6 @@
 # A fetch without idle cores
 
-Current. [The runs](runs/what-holds-the-fetch.md) have the methods, and [another entry](relays-that-nobody-waits-for.md) the relays.
+Current, but for the log's rate, which now [follows its idle cores](chunks-from-idle-machines.md). [The runs](runs/what-holds-the-fetch.md) have the methods, and [another entry](relays-that-nobody-waits-for.md) the relays.
 
 ## The problem
 

@@ -63,6 +63,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [lost-deletes-in-exports](lost-deletes-in-exports.md) | an export marks an erased line, and writes no early delete |
 | [a-sick-preferred-leader](a-sick-preferred-leader.md) | a preferred member gets the lead back only after a rest that doubles |
 | [lapsing-receipts](lapsing-receipts.md) | a restart proof lapses, so that a replacement can outlast it; why a snapshot with memory cannot be noticed |
+| [pledges](pledges.md) | a restart with one peer needs a pledge to ignore the third; what no design can keep |
 | [bounded-calls-to-the-log](bounded-calls-to-the-log.md) | every call does bounded work, and a repeated one joins the one that runs |
 | [guessable-texts](guessable-texts.md) | why an erased text with few values can be guessed |
 
@@ -152,6 +153,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [backlogs](backlogs.md) | a backlog starts with one cut and earns more, and a move gives way to it |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [hot-set](hot-set.md) | gateways hold the newest posts exactly, so most pages skip the gather |
+| [cold-pages](cold-pages.md) | a page that misses the hot set gathers once, since the restaurants are loaded first or come with the posts |
 | [fewer-messages](fewer-messages.md) | calls are tied only while replicas stall, and why the log's leader is not asked alone |
 | [weights](weights.md) | gateways ask for a share of the requests by how late they run, and the kinds help each other |
 | [starved-machines](starved-machines.md) | traffic leaves starved gateways and store copies, and writes have gateways of their own |

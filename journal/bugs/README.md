@@ -343,6 +343,7 @@ Scripts: `faults/reads`.
 - [A survivor's own outage counted toward a refresh's two minutes](survivors-outage-counts-toward-a-refresh.md)
 - [A watcher's event lacked its viewer's saved write, or came late](watchers-event-lacks-own-write.md)
 - [A watcher's events lacked its viewer's new writes](watched-counters-lack-own-writes.md)
+- [After a rollback, a list copy answered until its verdict](uncompared-list-copy-answers-until-its-verdict.md)
 - [An empty page was sent with no body](empty-page-has-no-body.md)
 - [Did the late answers after a partition say that they were behind?](late-answers-after-a-partition.md)
 - [Fast clocks made a refresh skip posts if the app told no time](fast-clocks-skip-posts-of-an-app-that-tells-no-time.md)
@@ -385,6 +386,7 @@ Scripts: `faults/refill`.
 - [`abandon` shows later events without earlier ones](abandon-shows-events-past-a-gap.md)
 - [`abandon` was undone by a refill, and refused in a join](abandon-beside-a-refill-or-join.md)
 - [After a power cut, a refill dropped an acknowledged event](refill-drops-an-acknowledged-rival-after-a-power-cut.md)
+- [After a power cut, a refill dropped the leader's last acknowledged event](refill-drops-a-leaders-last-entry.md)
 - [After a refill, the survivor showed events in a new order](refill-reorders-actors-abroad.md)
 - [After `abandon`, mirrored events were never shown or exported](abandon-hides-mirrored-events.md)
 - [An abandoned side that refilled itself stopped the survivor](lone-refill-outranks-the-survivor.md)

@@ -64,6 +64,7 @@ The model leaves out clocks, late messages and seats that move. `RestartProofTes
 | C was cut off for over 10 s, and returns only after B has gone | A and C go on at once | **They go on up to 63 s after B went** |
 
 The third row is the run that was shown above to be impossible to keep. It includes a machine that dies during the restart of another, as in an upgrade.
+`clean_stop_just_after_a_cut_gets_no_receipt` stops a node at the moment of another's death, and so fails again. That one case could be won back: a replica that stops cleanly could first ask both peers, and stay for up to 2 s until it has pledged. It was not built.
 
 The write path has one more comparison for each Raft message. No write or sync was added. The proof has two more numbers, and three messages have optional fields. A peer of an earlier release takes no pledge, so a restart beside it needs both peers.
 

@@ -61,7 +61,7 @@ The model leaves out clocks, late messages and seats that move. `RestartProofTes
 | C falls silent, and A crashes over 12 s later | the same | the same |
 | A crashes or stops sooner than that, or C fails while A is down | A rejoins with B | **The group waits for C or its replacement** |
 | A crashes beside a dead C, and then cannot reach B for over a minute | A rejoins when it does | **The same wait** |
-| C was cut off for over 10 s, and returns only after B has gone | A and C go on at once | **They go on up to 63 s after B went** |
+| C was cut off or frozen for over 10 s, or briefly by a firewall that refuses connections, and returns only after B has gone | A and C go on at once | **They go on up to 63 s after B went** |
 
 The third row is the run that was shown above to be impossible to keep. It includes a machine that dies during the restart of another, as in an upgrade.
 `clean_stop_just_after_a_cut_gets_no_receipt` stops a node at the moment of another's death, and so fails again. That one case could be won back: a replica that stops cleanly could first ask both peers, and stay for up to 2 s until it has pledged. It was not built.
@@ -72,6 +72,8 @@ A process that is resumed from a snapshot, and does not start anew, can still lo
 
 ## Wrong guesses
 
+- I took a refused connection for proof that a process has ended. An independent test of the fix, by a model, cut C off for 3.5 s, killed B and ended the cut. The side was down for 61.7 s if the firewall sent resets, and for 1.2 s if it dropped packets.
+  A caller cannot tell a reset from a closed port. Waiting 10 s for both would end this, but a crash within 12 s of another process's end would then need an operator, where this wait ends by itself. So the rule stays.
 - My first form took the end of a connection for a death also just after a seat had moved. `SeatMovesTest` stopped the old holder at once, and then killed a peer. The other peer had pledged to that one, and shut the new holder out.
 - It also counted a replica's unanswered requests while that replica was itself cut off. A partition that moved to another member after 8 s then stopped the group.
 - I first gave the vote to the peer, as a rejoin with a leader does. But a candidate is granted a stored vote without a look at its log, and this peer may lag.

@@ -1,6 +1,6 @@
 # A row node moves made-up data first
 
-No longer current. Row nodes stopped moving made-up data after 0.2.0.
+No longer current. Row nodes stopped moving made-up data after 0.2.0, and have had [a shorter rehearsal](cheaper-builds.md) since 0.13.0.
 
 In a cold `box` move on 20 cores, row nodes spent 128 CPU-seconds on the backfill and digests, and 59 on compiling. No pace reaches the
 compiler, so when six nodes turned live only 2 cores stayed idle, for three seconds. Yet those nodes had been idle since they started.

@@ -22,6 +22,9 @@ All runs gave the same digests as 0.12.0.
 
 So the fixes of 0.13.0 had cost nothing that these runs can show. With 0.05 of the data, as much as a node has at `box`, one run went from 18.1 CPU-s at c80d65c2 to 12.0.
 
+The real `bench node --against` 0.12.0 ran once, at `--fraction 0.1` on those four cores. **Its build showed no gain,** with a ratio of 0.99. It orders the copies at once, so nothing is rehearsed, and it leaves the compiler out.
+Live events took 1.07 times the CPU on row nodes and 1.02 on list nodes, and pages 0.90 to 0.94. I take all of those for noise, but did not repeat the run.
+
 ## Where the time goes
 
 These are the means of the last two comparisons. The limits are estimates for this machine, where a pass through memory moves 4.5 GB/s and a sort in the processor's cache takes 15 to 50 ns a record.

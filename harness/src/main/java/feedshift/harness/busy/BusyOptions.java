@@ -2,9 +2,8 @@ package feedshift.harness.busy;
 
 import feedshift.harness.RunFailed;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -18,7 +17,7 @@ public final class BusyOptions {
       paramLabel = "ROLE",
       split = ",",
       description =
-          "On a wider local cluster, one machine of each of these roles loses half of its time: gateway, log, control, row, list or load. `all` is all but load, and `none` is the control run.")
+          "On a wider local cluster, one machine of each of these roles loses half of its time: gateway, log, control, row, list or load. A role that is named twice has two such machines. `all` is all but load, and `none` is the control run.")
   private List<String> roles = List.of();
 
   @Option(
@@ -38,7 +37,7 @@ public final class BusyOptions {
       }
       return StealTrace.read(trace);
     }
-    Set<String> starved = new HashSet<>();
+    List<String> starved = new ArrayList<>();
     for (String role : roles) {
       if (role.equals("all")) {
         Machine.ROLES.stream().filter(any -> !any.equals(Machine.LOAD)).forEach(starved::add);

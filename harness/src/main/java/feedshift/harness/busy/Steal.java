@@ -1,6 +1,7 @@
 package feedshift.harness.busy;
 
-import java.util.Set;
+import java.util.Collection;
+import java.util.Collections;
 
 /** What hosts take from their machines. */
 @FunctionalInterface
@@ -17,9 +18,9 @@ interface Steal {
 
   Loss at(Machine machine, double seconds);
 
-  /** The first machine of each of these roles, in each data center, loses half of its time. */
-  static Steal halfOfOne(Set<String> roles) {
+  /** In each data center, one machine of a role loses half of its time for each mention of it. */
+  static Steal halfOfOne(Collection<String> roles) {
     return (machine, _) ->
-        machine.number() == 0 && roles.contains(machine.role()) ? Loss.HALF : Loss.NONE;
+        machine.number() < Collections.frequency(roles, machine.role()) ? Loss.HALF : Loss.NONE;
   }
 }

@@ -38,6 +38,14 @@ class StealTest {
     assertThat(pausesMs(steal, new Machine("east", "row", 0), 0, 100)).isEmpty();
   }
 
+  @Test
+  void aRoleThatIsNamedTwiceHasTwoSuchMachines() {
+    Steal steal = Steal.halfOfOne(List.of("log", "log"));
+
+    assertThat(seconds(pausesMs(steal, SECOND_LOG, 0, 100))).isCloseTo(50, within(2.0));
+    assertThat(pausesMs(steal, new Machine("east", "log", 2), 0, 100)).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 0, 25", "0, 101, 0", "0, 201, 25", "1, 0, 0", "1, 101, 50", "2, 0, 0"})
   void aTraceGivesEachMachineItsRecordedShareAndThenBeginsAgain(int number, int from, double lost)

@@ -57,9 +57,9 @@ class ForecastTest {
     bench.run(500);
     assertThat(bench.status().secondsLeft()).isZero();
     PlanApi.Stages left = plan(0).stages();
-    assertThat(left.cutOver()).isEqualTo(7.75);
+    assertThat(left.cutOver()).isEqualTo(5.75);
     assertThat(left.verify()).as("one row digest of 512 MiB").isBetween(4.025, 4.028);
-    assertThat(left.total()).isEqualTo(left.verify() + 7.75);
+    assertThat(left.total()).isEqualTo(left.verify() + 5.75);
     bench.command(Action.CUTOVER);
     bench.runUntil(ShardState.MOVED);
     assertThat(plan(Layouts.allShards()).shards()).isEmpty();

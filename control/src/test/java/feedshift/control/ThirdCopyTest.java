@@ -171,6 +171,17 @@ class ThirdCopyTest {
   }
 
   @Test
+  void twoThatAreStarvedBuildHalfOfTheShardsEach() {
+    List.of(ROW_A, ROW_B).forEach(node -> bench.store(node).isStarved = true);
+    startLargeMove(true);
+    for (int shard = 0; shard < SHARDS; shard++) {
+      assertThat(bench.plan(shard).holders())
+          .containsExactly(LIST, shard % 2 == 0 ? ROW_A : ROW_B, ROW_C);
+    }
+    bench.runUntil(this::isWhole, 3 * REPLAY_MILLIS);
+  }
+
+  @Test
   void aHeldMoveBuildsAllAtOnce() {
     startLargeMove(false);
     assertThat(bench.store(ROW_C).holds(SHARD)).isTrue();

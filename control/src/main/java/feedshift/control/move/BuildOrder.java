@@ -6,6 +6,7 @@ import feedshift.control.ledger.Shard.Phase;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -24,6 +25,9 @@ final class BuildOrder {
 
   /** A replay's progress comes in leaps, so a gap counts only once it has lasted. */
   private static final long GAP_MILLIS = 3000;
+
+  /** A node is clearly more starved than another if so many more percent of its ticks are late. */
+  private static final int STARVED_GAP = 25;
 
   private final StoreNodeTracker fleet;
   private final Map<Integer, Long> apartSince = new HashMap<>();
@@ -61,15 +65,27 @@ final class BuildOrder {
         || !isLarge(number, Long.numberOfTrailingZeros(rows))) {
       return rows;
     }
-    return Shard.each(rows)
-        .boxed()
-        .sorted(Comparator.comparingInt(copy -> fleet.latePercent(number, copy)))
-        .limit(fleet.enough(number, Shard.ROWS))
-        .mapToLong(copy -> 1L << copy)
-        .sum();
+    List<Integer> soundestFirst =
+        Shard.each(rows)
+            .boxed()
+            .sorted(Comparator.comparingInt(copy -> fleet.latePercent(number, copy)))
+            .toList();
+    int enough = fleet.enough(number, Shard.ROWS);
+    long chosen = soundestFirst.stream().limit(enough).mapToLong(copy -> 1L << copy).sum();
+    if (soundestFirst.size() != 3) {
+      return chosen;
+    }
+    int[] late = soundestFirst.stream().mapToInt(copy -> fleet.latePercent(number, copy)).toArray();
+    boolean areTwoStarved = late[1] - late[0] >= STARVED_GAP && late[2] - late[1] < STARVED_GAP;
+    // Two starved nodes take every other shard. They go by their seats, since their lateness
+    // varies.
+    long starved = rows & ~(1L << soundestFirst.getFirst());
+    return areTwoStarved
+        ? rows & ~(number % 2 == 0 ? Long.highestOneBit(starved) : Long.lowestOneBit(starved))
+        : chosen;
   }
 
-  private boolean isLarge(int number, int copy) {
+  boolean isLarge(int number, int copy) {
     return fleet.listBytesBeside(number, copy)
         >= Math.min(LARGE_BYTES, fleet.heapBytes(number, copy) / 2);
   }

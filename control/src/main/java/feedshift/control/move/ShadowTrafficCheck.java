@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Proves a shard's row copies with shadow reads before it cuts over. A node gets an eighth of its
  * reads once it has no replay left, which has its code compiled. The share rises to all once enough
- * nodes are that far. When their digests have ended too, they must answer quickly.
+ * nodes are that far. They must then answer quickly, which counts beside their digests too.
  *
  * <p>Nothing here is recorded, so a new leader has the copies proven again.
  */
 public final class ShadowTrafficCheck {
-  /** Under a heavy load the compiler needs this long at each of three doublings of the share. */
-  private static final int STEP_PERIODS = (int) CutoverGuard.periodsIn(2000);
+  /** Under a heavy load, each of three doublings of the share waits this long for the compiler. */
+  private static final int STEP_PERIODS = (int) CutoverGuard.periodsIn(1000);
 
   private static final int RAMP_PERIODS = 3 * STEP_PERIODS;
 
@@ -41,6 +41,11 @@ public final class ShadowTrafficCheck {
 
   private static final long WINDOW_PERIODS = CutoverGuard.periodsIn(1500);
   private static final long PASSING_PERIODS = RAMP_PERIODS + NOTICE_PERIODS - 1 + WINDOW_PERIODS;
+
+  /** Under a heavy load, the compiler gets this much more of the full share. */
+  private static final long COMPILING_PERIODS = CutoverGuard.periodsIn(1000);
+
+  private static final long WARMING_PERIODS = CutoverGuard.periodsIn(7500);
   private static final long PERIODS_TO_RELENT = CutoverGuard.periodsIn(12_000);
   private static final long PERIODS_TO_GIVE_UP = CutoverGuard.periodsIn(30_000);
 
@@ -57,7 +62,7 @@ public final class ShadowTrafficCheck {
   private static final class Node {
     final GatewayTallies tallies = new GatewayTallies(ShadowTally.BUCKETS);
 
-    /** The latest periods since it last had background work. */
+    /** The latest periods since it last had a replay. */
     final ArrayDeque<Period> window = new ArrayDeque<>();
 
     /** Whether any of its row copies has background work. */
@@ -75,7 +80,7 @@ public final class ShadowTrafficCheck {
 
     /** Whether it is too early to take slow shadow reads for its fault. */
     boolean isWarming() {
-      return calmPeriods < 2 * WINDOW_PERIODS || shadowedPeriods < RAMP_PERIODS + WINDOW_PERIODS;
+      return calmPeriods < 2 * WINDOW_PERIODS || shadowedPeriods < WARMING_PERIODS;
     }
   }
 
@@ -88,6 +93,12 @@ public final class ShadowTrafficCheck {
   /** The same in all, since it became ready. */
   private final int[] triedPeriods;
 
+  /** For each shard, the most copies that have shared its load in this trial. */
+  private final int[] mostCarriers;
+
+  /** For how long fewer have had that load, or 0. */
+  private final int[] narrowedPeriods;
+
   private Set<String> excused = Set.of();
   private boolean isIdle;
   private int stepsPerPeriod = 1;
@@ -97,6 +108,8 @@ public final class ShadowTrafficCheck {
     this.fleet = fleet;
     loadedPeriods = new int[shards];
     triedPeriods = new int[shards];
+    mostCarriers = new int[shards];
+    narrowedPeriods = new int[shards];
   }
 
   public void add(GatewayReport report) {
@@ -158,33 +171,50 @@ public final class ShadowTrafficCheck {
               && Long.bitCount(shadowed) >= Verifier.LEAST_ROW_COPIES;
       boolean mayRise = Long.bitCount(shadowed & fleet.live(number)) >= Verifier.LEAST_ROW_COPIES;
       boolean keepsUp = Long.bitCount(calm & fleet.live(number)) >= Verifier.LEAST_ROW_COPIES;
-      loadedPeriods[number] = isLoaded ? next(loadedPeriods[number], mayRise, keepsUp) : 0;
+      loadedPeriods[number] = isLoaded ? next(loadedPeriods[number], mayRise) : 0;
+      countCarriers(number, shard, shadowed);
       boolean isDue = shard.phase() == Phase.READY && shard.wish().wantsRow();
-      boolean isTried = isLoaded && keepsUp && !areOthersComing && !isBlocked.test(number);
+      // A trial that fails is not given up while another copy is on its way.
+      boolean awaitsThird =
+          isFailing(number) && (working(number, shard, false) & ~fleet.built(number)) != 0;
+      boolean isTried =
+          isLoaded && keepsUp && !areOthersComing && !awaitsThird && !isBlocked.test(number);
       triedPeriods[number] = isDue ? triedPeriods[number] + (isTried ? 1 : 0) : 0;
     }
   }
 
-  /** Copies that have trailed or digested for a moment begin their time at the full share again. */
-  private int next(int loaded, boolean mayRise, boolean keepsUp) {
+  /** When a third copy is left behind, the other two have yet to be tried with its load too. */
+  private void countCarriers(int number, Shard shard, long shadowed) {
+    long live = liveRows(number, shard);
+    int carriers = Long.bitCount(shadowed & live & ~avoided(number, shard, live));
+    mostCarriers[number] =
+        loadedPeriods[number] == 0 ? carriers : Math.max(mostCarriers[number], carriers);
+    narrowedPeriods[number] = carriers < mostCarriers[number] ? narrowedPeriods[number] + 1 : 0;
+  }
+
+  private long passingPeriods() {
+    return PASSING_PERIODS + (stepsPerPeriod == 1 ? COMPILING_PERIODS : 0);
+  }
+
+  /** Copies that have trailed for a moment begin their time at the full share again. */
+  private int next(int loaded, boolean mayRise) {
     if (loaded < RAMP_PERIODS) {
       return mayRise ? Math.min(RAMP_PERIODS, loaded + stepsPerPeriod) : loaded;
     }
-    return keepsUp ? loaded + 1 : RAMP_PERIODS;
+    return mayRise ? loaded + 1 : RAMP_PERIODS;
   }
 
   /** What a shard's trial, if it passes, will take after digests that have so long left. */
   double secondsLeft(int number, double digestSeconds) {
     double period = BackgroundPace.PERIOD.toMillis() / 1e3;
     int rising = Math.ceilDiv(Math.max(0, RAMP_PERIODS - loadedPeriods[number]), stepsPerPeriod);
-    double ramp = Math.max(0, rising - digestSeconds / period);
-    long full = PASSING_PERIODS - Math.max(RAMP_PERIODS, loadedPeriods[number]);
-    return (isIdle ? 1 : ramp + Math.max(1, full)) * period;
+    long full = passingPeriods() - Math.max(RAMP_PERIODS, loadedPeriods[number]);
+    return (isIdle ? 1 : Math.max(1, rising + full - digestSeconds / period)) * period;
   }
 
   /** The row copies that have background work under way, or are about to digest. */
   private long working(int number, Shard shard, boolean isBlocked) {
-    long rows = shard.holders() & Shard.ROWS & ~fleet.stuck(number);
+    long rows = shard.holders() & Shard.ROWS & ~fleet.stuck(number) & ~fleet.waiting(number);
     if (shard.isHeldByPause() || fleet.givesWay(number)) {
       return 0;
     }
@@ -205,7 +235,7 @@ public final class ShadowTrafficCheck {
             Arrays.stream(counts).skip(stalledBucket).sum()));
     node.calmPeriods = isBusy ? 0 : node.calmPeriods + 1;
     node.shadowedPeriods = node.takesShadows() ? node.shadowedPeriods + 1 : 0;
-    while (node.window.size() > Math.min(node.calmPeriods, WINDOW_PERIODS)) {
+    while (node.window.size() > Math.min(node.shadowedPeriods, WINDOW_PERIODS)) {
       node.window.remove();
     }
     long calls = node.window.stream().mapToLong(Period::calls).sum();
@@ -230,7 +260,11 @@ public final class ShadowTrafficCheck {
     if (Long.bitCount(copies & ~stillBusy) < needed) {
       return "cutover waits for the replays and digests on " + fleet.names(number, stillBusy);
     }
-    if (loadedPeriods[number] < PASSING_PERIODS + retreats * PERIODS_PER_RETREAT) {
+    boolean hasJustNarrowed =
+        narrowedPeriods[number] > 0
+            && narrowedPeriods[number] < NOTICE_PERIODS - 1 + WINDOW_PERIODS;
+    if (hasJustNarrowed
+        || loadedPeriods[number] < passingPeriods() + retreats * PERIODS_PER_RETREAT) {
       return retreats == 0
           ? "trying the row copies with shadow reads"
           : "trying the row copies again with shadow reads, since shards were sent back";
@@ -277,6 +311,11 @@ public final class ShadowTrafficCheck {
         ? ""
         : "; only the shadow reads of %s are slow, so mend its links to the row nodes, or stop it"
             .formatted(names);
+  }
+
+  /** Whether a shard has not passed its trial even by the milder rule. */
+  boolean isFailing(int number) {
+    return triedPeriods[number] > PERIODS_TO_RELENT + WINDOW_PERIODS;
   }
 
   /** Whether some shard has failed its trial for so long that the operator must decide. */

@@ -29,7 +29,7 @@ class ShadowTrafficCheckTest {
   private final Bench bench = new Bench();
 
   @ParameterizedTest
-  @CsvSource({"20, 2500", "100, 7750"})
+  @CsvSource({"20, 2500", "100, 5750"})
   void theShareIsSmallDuringAHoldAndRisesBeforeTheCutover(int callsPerStep, long millis) {
     bench.callsPerStep = callsPerStep;
     hold();
@@ -60,7 +60,7 @@ class ShadowTrafficCheckTest {
   }
 
   @Test
-  void theShareRisesBesideTheDigestsAndIsJudgedAfterThem() {
+  void theShareRisesAndIsJudgedBesideTheDigests() {
     List.of(ROW_A, ROW_B, ROW_C).forEach(row -> bench.store(row).digestMillis = 4000);
     List.of(ROW_A, ROW_B, ROW_C).forEach(row -> bench.store(row).replayMillis = 5000);
     bench.command(Action.START);
@@ -69,7 +69,7 @@ class ShadowTrafficCheckTest {
 
     bench.runUntil(() -> bench.allAre(ShardState.READY), 60_000);
     assertThat(shadowing().eighths()).isEqualTo(8);
-    assertThat(bench.runUntil(ShardState.MOVED)).isBetween(1500L, 2500L);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(600);
   }
 
   @ParameterizedTest
@@ -80,8 +80,27 @@ class ShadowTrafficCheckTest {
 
     bench.runUntil(ShardState.READY);
     assertThat(shadowing().eighths()).isEqualTo(8);
-    assertThat(bench.runUntil(ShardState.MOVED)).isBetween(1500L, 2500L);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(600);
     assertThat(bench.store(ROW_A).digests).isEqualTo(Layouts.SHARDS);
+  }
+
+  @Test
+  void copiesThatAreSlowBesideTheirDigestsAreJudgedAfterThem() {
+    digestAllAtOnce(21_000);
+    bench.rowCallMicros = 70_000;
+    bench.command(Action.START);
+    bench.runUntil(ShardState.READY);
+    bench.rowCallMicros = 1000;
+    assertThat(bench.runUntil(ShardState.MOVED)).isBetween(1500L, 2500L);
+  }
+
+  @Test
+  void twoCopiesAreTriedWithTheLoadOfAThirdThatIsLeftBehind() {
+    digestAllAtOnce(21_000);
+    bench.store(ROW_C).holdsDigests = true;
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shard(0).shadowing() != null && shadowing().avoided().length > 0);
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > 0)).isGreaterThan(1400);
   }
 
   @Test
@@ -199,7 +218,7 @@ class ShadowTrafficCheckTest {
     bench.run(40_000);
     assertThat(bench.shard(0).detail()).contains("digests on row-6, row-7");
     List.of(ROW_B, ROW_C).forEach(node -> bench.store(node).holdsDigests = false);
-    assertThat(bench.runUntil(ShardState.MOVED)).isBetween(1500L, 2500L);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(600);
   }
 
   @Test

@@ -9,6 +9,7 @@ import feedshift.store.copies.CacheBudget;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.fetch.ChangeSource;
 import feedshift.store.pace.Throttle;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -118,8 +119,10 @@ final class EarlyCatchUp implements ChangeSource {
       Runnable onGivenUp) {
     Backlog backlog = partitions.get(query.partition());
     Changes first = backlog.chunks.poll();
+    // The builds of some shards may have been paused since.
+    int[] places = Arrays.stream(query.shards()).map(IntList.of(shards)::indexOf).toArray();
     if (first == null
-        || !Arrays.equals(query.shards(), shards)
+        || Arrays.stream(places).anyMatch(place -> place < 0)
         || !query.from().equals(backlog.start)
         || !query.to().holds(first.reached())
         || first.isDamaged()) {
@@ -128,15 +131,15 @@ final class EarlyCatchUp implements ChangeSource {
       return;
     }
     backlog.start = first.reached();
-    loop.execute(() -> onChanges.accept(withoutStops(first)));
+    loop.execute(() -> onChanges.accept(partOf(first, places)));
   }
 
-  /** Those stops lead to an older cut, and the next chunks are here already. */
-  private static Changes withoutStops(Changes chunk) {
+  /** It has no stops, since those lead to an older cut, and the next chunks are here already. */
+  private static Changes partOf(Changes chunk, int[] places) {
     return new Changes(
         chunk.reached(),
         chunk.headers(),
-        chunk.shards(),
+        Arrays.stream(places).mapToObj(chunk.shards()::get).toList(),
         List.of(),
         chunk.replica(),
         chunk.pace(),

@@ -83,6 +83,7 @@ class SplitBuildsTest {
               }
             }
             trial.operator.awaitAll(EAST, "moved");
+            slowDown(trial, Duration.ZERO);
           });
         });
   }
@@ -97,21 +98,24 @@ class SplitBuildsTest {
           app.save(EAST, App.each(0, 200, id -> app.review(CROWD + id, id, "x".repeat(1000))));
           trial.clients.setRate(10);
           trial.world.runFor(Duration.ofSeconds(1));
-          int[] rows = trial.cluster.nodes(EAST, Role.ROW);
-          trial.world.setBackgroundDelay(rows[1], Duration.ofSeconds(1));
-          trial.world.setBackgroundDelay(rows[2], Duration.ofSeconds(1));
+          slowDown(trial, Duration.ofSeconds(1));
           trial.operator.command(EAST, "start");
           trial.cluster.await(
               () -> trial.cluster.diary.text().contains("divide the builds"),
               Duration.ofSeconds(60),
               trial.cluster.diary::text);
           afterTheSplit.accept(trial);
-          trial.world.setBackgroundDelay(rows[1], Duration.ZERO);
-          trial.world.setBackgroundDelay(rows[2], Duration.ZERO);
+          slowDown(trial, Duration.ZERO);
           trial.operator.command(EAST, "finish");
           trial.operator.awaitAll(EAST, "finished");
           trial.operator.verify(EAST);
         });
+  }
+
+  private static void slowDown(Trial trial, Duration delay) {
+    int[] rows = trial.cluster.nodes(EAST, Role.ROW);
+    trial.world.setBackgroundDelay(rows[1], delay);
+    trial.world.setBackgroundDelay(rows[2], delay);
   }
 
   private static void restart(Trial trial, int... nodes) {

@@ -1,6 +1,6 @@
 # Proving a cutover
 
-Current. It replaces the waves of [cutover-guard](cutover-guard.md).
+Current. It replaces the waves of [cutover-guard](cutover-guard.md). The trial has since [become shorter](split-builds.md#the-trial-and-the-digests).
 
 On separate machines, 0.3.0 failed 21,409 reads at its cutovers, at half the data. The same processes failed none in a second move, so the cause
 was code that had never been compiled. Waves could not help: a cutover of one content shard touches every page. In another run, shards cut over

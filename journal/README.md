@@ -77,6 +77,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [early-digests](early-digests.md) | a held move's cut is named during the fetch |
 | [digests-ahead](digests-ahead.md) | list copies are read during the build, and at the cut only where they have changed |
 | [third-copy](third-copy.md) | a shard cuts over on two row copies, and the third is compared with a list copy later |
+| [split-builds](split-builds.md) | two slow row nodes divide their shards, and the trial counts beside the digests; why all three do not |
 | [forecast](forecast.md) | one model of the work left gives the plan and the time left |
 | [leader-memory](leader-memory.md) | what a leader knows is recorded, heard again, or a timer that may restart |
 | [waits](waits.md) | `--wait` succeeds on evidence, and ends when control says that it is blocked |
@@ -132,6 +133,9 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [the-log-sends-bytes](the-log-sends-bytes.md) | relays always derive, and counters are not summed. In 0.11.0 each chunk had a substitute relay |
 | [relays-that-nobody-waits-for](relays-that-nobody-waits-for.md) | a slow row node passes its relaying on, and the others keep its parts on their disks |
 | [a-fetch-without-idle-cores](a-fetch-without-idle-cores.md) | the log's rate, headers sorted beside the fetch, and how a move's time falls with more row machines |
+| [chunks-from-idle-machines](chunks-from-idle-machines.md) | a move takes its chunks from the log machines that have idle cores |
+| [cheaper-builds](cheaper-builds.md) | a row node rehearses its build, lists its authors apart, and digests by stretches |
+| [heavy-cuts](heavy-cuts.md) | why `stars` and `social` had slow pages; store nodes lower their workers on a large shared machine |
 | [one-core-machines](one-core-machines.md) | what did not fit one core and 4 GiB |
 | [list-overflow](list-overflow.md) | a full list store overflows onto its disk |
 | [keyed-views](keyed-views.md) | views are keyed with a secret, and rebuilt while they serve |

@@ -550,3 +550,22 @@ The one script that was left out is `snapshot_with_memory_forgets_saved_events`.
 | The same, for a restored proof whose process starts anew | **Not shown.** That is the first script's case, and the model's runs with a snapshot have no restart. Requiring both peers after every restart would close it, and would stop a side after each crash beside a dead machine. So this loss is a chosen cost, and an open bug. The guarantees' reason, that the process looks paused, does not fit it |
 | A copy of a cluster with its memory cannot always be noticed | It holds if the original has stood still since the snapshot, and the known issues claim no more. `LimitsOfErasureTest` shows the loss, but its equal traces follow from the equal seed, so the argument is [the journal's](archive-owner-key.md#a-copy-that-runs-with-the-originals-memory). It says nothing of an original that runs on |
 | No format would hide an erased PIN | It holds while an exact resend gets 200 and other content does not. The test finds the PIN among 20 guesses, after no file has it. It does not cover 8 random bytes, as [the journal](guessable-texts.md) says |
+
+### With the work on speed, and the pledges
+
+A model that wrote none of them read the changes between c80d65c2 and 3611dfc8, and ran nothing.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `token_removed_by_hand_returns`, and its sibling for a replaced control | They watch a starting gateway from its first answer on, and no longer from the start of its process | Stricter. The first had failed in CI, where the gateway took over 8 s to listen, so the script saw no answer at all. That start costs 6 to 8 s of CPU, in 0.12.0 too, and was not the script's subject. The sibling used to pass if the gateway never answered |
+| `RestartProofTest`, about 16 cases | The third member has been dead for 1.1 s, or cut off for 12 s, before the restart | Looser, by [the pledges' cost](pledges.md#what-it-costs). The cases that must refuse need it too, or they would pass for lack of a pledge |
+| The same, a peer that dies after the stop, and a paused one | They now require the wait | Reversed, since that availability was given up. The known issues say so |
+| The same, memory that is put back with its disk | It has a further row | **Its rows now pass for lack of a pledge,** so it no longer guards the stamp or the lost clock |
+| `RecoveryScenariosTest`, `PlantedBugsTest` | The same wait, and an assertion that the old disk stays out | Justified. The planted bug now fails that assertion, and no longer shows the loss from end to end |
+| `ForecastTest`, `ShadowTrafficCheckTest` | A heavy trial takes 5.75 s, not 7.75, and a cutover follows the digests within 0.6 s | It follows [the design](split-builds.md#the-trial-and-the-digests). Two new cases keep the wait for slow copies, and for one that is left behind |
+| `SparePaceTest`, `ReplayPaceTest` | The pace follows the idle share, and its least falls from 0.28 to 0.1 | A new rule, which is held as tightly |
+| `BackgroundPriorityTest` | Workers keep their priority on a shared machine only below 16 cores | It has both sides of that limit |
+| `DiskFaultsTest`, `RestartModelTest`, `RivalsInOldLogsTest`, `TwoListCopiesTest`, `refill_drops_an_acknowledged_rival_after_a_power_cut` | Further assertions or cases, and an expected failure that now passes | As strict, or stricter |
+
+`ColdPageTest` bounds the gathers of a page that misses the hot set again, which no test had done since 0.12.0.
+No script on real processes puts back a proof that holds a pledge. `RestartProofTest.aPledgedCopyOfMemoryLosesNoEntry` has that case.

@@ -27,7 +27,7 @@ So B can vouch for A only if A could not have worked with C meanwhile. Either A 
 - Once C seems dead, A tells B in its request for a receipt that it drops C's Raft messages. From then on B is in every majority that A is in. B pledges to A in the same way.
 - A restarted A counts B's receipt only if B holds that pledge. The stamp shows that the proof is no older than the pledge, and the mark that the disk has all from before it. All that is later, B has.
 - A takes B's term, with a vote for itself, since it may have forgotten a vote.
-- When A hears from C, it asks B to end the pledge. That takes one round trip, and C's own rejoin takes longer.
+- When C answers a request again, or says that it has restarted, A asks B to end the pledge. Any other message from C only makes A ask it at once.
 - Without B's consent, the pledge lapses. B holds it for 60 s from the last answer that A has returned to it, and A keeps it for 63 s from that answer's arrival. So a request that arrives late prolongs nothing.
 - The pledge is in the proof, so it binds A's next process, which also keeps it up while it cannot rejoin.
 - A replacement waits while a member is pledged, since the replaced machine may hold that pledge.
@@ -59,12 +59,12 @@ The model leaves out clocks, late messages and seats that move. `RestartProofTes
 | --- | --- | --- |
 | C's process ends, and A crashes over a second or two later | A rejoins with B | the same |
 | C falls silent, and A crashes over 12 s later | the same | the same |
-| A crashes or stops sooner than that, or C fails while A is down | A rejoins with B | **The group waits for C or its replacement** |
+| A crashes sooner than that, or C fails while A is down | A rejoins with B | **The group waits for C or its replacement** |
 | A crashes beside a dead C, and then cannot reach B for over a minute | A rejoins when it does | **The same wait** |
 | C was cut off or frozen for over 10 s, or briefly by a firewall that refuses connections, and returns only after B has gone | A and C go on at once | **They go on up to 63 s after B went** |
 
 The third row is the run that was shown above to be impossible to keep. It includes a machine that dies during the restart of another, as in an upgrade.
-`clean_stop_just_after_a_cut_gets_no_receipt` stops a node at the moment of another's death, and so fails again. That one case could be won back: a replica that stops cleanly could first ask both peers, and stay for up to 2 s until it has pledged. It was not built.
+A clean stop first asks both peers, so a peer that has died just before it does no harm. That costs the stop one round trip, and up to 1.5 s if it can get neither both answers nor a pledge.
 
 The write path has one more comparison for each Raft message. No write or sync was added. The proof has two more numbers, and three messages have optional fields. A peer of an earlier release takes no pledge, so a restart beside it needs both peers.
 
@@ -72,6 +72,8 @@ A process that is resumed from a snapshot, and does not start anew, can still lo
 
 ## Wrong guesses
 
+- At first any message from C ended the pledge. An independent test of the fix, by a model, dropped only the connections to C. C kept asking for votes, so no pledge lasted, and a crash of A stopped the side until the rule was lifted. `aMemberThatCanCallButTakesNoCallsSeemsDead` has that run. The price is that a replica which cannot call its leader stops following it, as after a cut both ways.
+- I had left the clean stop as it was, and `clean_stop_just_after_a_cut_gets_no_receipt` failed again. It stops a node at the moment of another's death.
 - I took a refused connection for proof that a process has ended. An independent test of the fix, by a model, cut C off for 3.5 s, killed B and ended the cut. The side was down for 61.7 s if the firewall sent resets, and for 1.2 s if it dropped packets.
   A caller cannot tell a reset from a closed port. Waiting 10 s for both would end this, but a crash within 12 s of another process's end would then need an operator, where this wait ends by itself. So the rule stays.
 - My first form took the end of a connection for a death also just after a seat had moved. `SeatMovesTest` stopped the old holder at once, and then killed a peer. The other peer had pledged to that one, and shut the new holder out.

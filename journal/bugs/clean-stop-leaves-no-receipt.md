@@ -24,4 +24,4 @@ The fault run's gap after the cut was 3 s, which was never reproduced, so this i
 
 `RestartProofTest` has `aReplicaAsksAgainAfterARefusal` and `aStopBeforeTheReplicaHasRejoinedKeepsItsReceipt`. The scripts are `faults/replicas/clean_stop_just_after_a_cut_gets_no_receipt.py` and `faults/replicas/second_clean_stop_beside_a_dead_node_stops_a_side.py`.
 
-Since 0.13.0 a receipt counts only with a [pledge](../pledges.md#what-it-costs). So a peer that dies during or just before the stop is waited for again, and the first script fails.
+Since 0.13.0 a receipt counts only with a [pledge](../pledges.md#what-it-costs). So a stop asks both peers again, and pledges if one has gone. A peer that dies after the stop is waited for.

@@ -361,6 +361,30 @@ class RestartProofTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCleanStopPledgesIfAPeerHasJustGone(boolean isSilent) {
+    group.write(10, 100);
+    if (isSilent) {
+      world.pause(2);
+    } else {
+      world.kill(2);
+    }
+    group.stop(1);
+
+    assertThat(rejoins(1)).isTrue();
+  }
+
+  @Test
+  void aMemberThatCanCallButTakesNoCallsSeemsDead() {
+    group.write(10, 100);
+    world.setLoss((_, to, _) -> to == 2);
+    world.runFor(Duration.ofSeconds(16));
+    world.kill(1);
+
+    assertThat(rejoins(1)).isTrue();
+  }
+
   @Test
   void aMemberThatHasReturnedCountsAtOnce() {
     dies(2);

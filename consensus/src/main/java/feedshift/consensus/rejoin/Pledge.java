@@ -42,6 +42,7 @@ public final class Pledge {
   private final int[] members;
   private final Peer[] peers = {new Peer(), new Peer()};
   private long pledgesSent;
+  private boolean isInHurry;
 
   /** Takes over the pledge of the last process. */
   public Pledge(Group group, RestartProof proof) {
@@ -66,6 +67,15 @@ public final class Pledge {
     return peers[member == members[0] ? 0 : 1];
   }
 
+  boolean seemsDead(int member) {
+    return peer(member).seemsDead();
+  }
+
+  /** A replica that stops will form no more majorities, so one failed request is enough for it. */
+  void hurry() {
+    isInHurry = true;
+  }
+
   void askedBy(int member, RaftApi.AskReceipt asked) {
     peer(member).mayHaveMoved = asked.start() == 0;
   }
@@ -85,14 +95,14 @@ public final class Pledge {
   boolean refusedBy(int member, Refused refusal) {
     Peer peer = peer(member);
     boolean isItselfCutOff = peer.unanswered > 0 && peer(otherThan(member)).unanswered > 0;
-    if (peer.seemsDead() || isItselfCutOff) {
+    if (peer.seemsDead() || (isItselfCutOff && !isInHurry)) {
       return false;
     }
     boolean hasEnded =
         refusal.reason() == Refused.Reason.UNREACHABLE
             && peer.unanswered == 0
             && !peer.mayHaveMoved;
-    peer.unanswered = hasEnded ? MOST_UNANSWERED : peer.unanswered + 1;
+    peer.unanswered = hasEnded || isInHurry ? MOST_UNANSWERED : peer.unanswered + 1;
     return peer.seemsDead();
   }
 

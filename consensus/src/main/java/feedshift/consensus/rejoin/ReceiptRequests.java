@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks both peers for the receipts of a {@link RestartProof}, and keeps them current. The requests
@@ -23,6 +24,11 @@ public final class ReceiptRequests {
   /** If a peer has just died, the group has no majority for this long. */
   private static final Duration SEAT_PATIENCE = Duration.ofMillis(600);
 
+  /** How long a stop waits for its pledge. A connection can take over a second after a cut. */
+  private static final long LAST_PLEDGE_MILLIS = 1500;
+
+  private static final Duration SHORT_PERIOD = Duration.ofMillis(50);
+
   private final Group group;
   private final RestartProof proof;
   private final Pledge pledge;
@@ -34,6 +40,15 @@ public final class ReceiptRequests {
 
   /** The peers that have not been heard from since their last restart. */
   private final Set<Integer> starting = new HashSet<>();
+
+  /** When each peer was last asked because it was heard from while it seemed dead. */
+  private final Map<Integer, Long> probedAt = new HashMap<>();
+
+  /** The peers that have answered since the replica began to stop. */
+  private final Set<Integer> answeredLast = new HashSet<>();
+
+  /** What a replica that is stopping does once its requests have ended. */
+  private @Nullable Runnable afterLast;
 
   /**
    * Asks nothing before {@link #start}.
@@ -72,6 +87,38 @@ public final class ReceiptRequests {
   }
 
   /**
+   * Call before a clean stop. A peer may have died since the last request, and the next start will
+   * then need a pledge to the other one.
+   */
+  public void askLast(Runnable then) {
+    if (!holdsSeat.getAsBoolean() || afterLast != null) {
+      then.run();
+      return;
+    }
+    afterLast = then;
+    answeredLast.clear();
+    pledge.hurry();
+    askLastUntil(group.millis() + LAST_PLEDGE_MILLIS);
+  }
+
+  private void askLastUntil(long endMillis) {
+    if (group.millis() >= endMillis) {
+      endLast();
+    } else if (afterLast != null) {
+      askBoth();
+      group.loop().schedule(SHORT_PERIOD, () -> askLastUntil(endMillis));
+    }
+  }
+
+  private void endLast() {
+    Runnable then = afterLast;
+    afterLast = null;
+    if (then != null) {
+      then.run();
+    }
+  }
+
+  /**
    * Call before the peer gets an answer. It may replace a machine that still runs, and that would
    * honour its receipt for ever.
    */
@@ -79,6 +126,7 @@ public final class ReceiptRequests {
     restarts.merge(peer, 1, Integer::sum);
     starting.add(peer);
     proof.holdReceipt(peer, 0);
+    noteAlive(peer);
   }
 
   /** A peer that asks for a receipt may be able to give one too. */
@@ -86,11 +134,23 @@ public final class ReceiptRequests {
     pledge.askedBy(peer, asked);
     if (starting.remove(peer)) {
       ask(peer);
+    } else {
+      heardFrom(peer);
+    }
+  }
+
+  /** A peer that seemed dead is back only once it answers, since it may be unable to take calls. */
+  public void heardFrom(int peer) {
+    Long last = probedAt.get(peer);
+    if (pledge.seemsDead(peer)
+        && (last == null || group.millis() - last >= SHORT_PERIOD.toMillis())) {
+      probedAt.put(peer, group.millis());
+      ask(peer);
     }
   }
 
   /** If the peer had seemed dead, the pledge to the other one should end. */
-  public void heardFrom(int peer) {
+  private void noteAlive(int peer) {
     if (pledge.heardFrom(peer) && proof.isPledged()) {
       ask(pledge.otherThan(peer));
     }
@@ -116,7 +176,7 @@ public final class ReceiptRequests {
             asked,
             PERIOD,
             receipt -> {
-              heardFrom(peer);
+              noteAlive(peer);
               if (asked.start() != proof.start()
                   || restartsBefore != restarts.getOrDefault(peer, 0)) {
                 return;
@@ -126,6 +186,10 @@ public final class ReceiptRequests {
               }
               if (pledge.answered(peer, asked, pledgesBefore, receipt)) {
                 ask(peer);
+              }
+              answeredLast.add(peer);
+              if (receipt.isPledged() || answeredLast.size() == 2) {
+                endLast();
               }
             },
             refusal -> {

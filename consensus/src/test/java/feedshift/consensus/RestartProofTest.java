@@ -326,6 +326,34 @@ class RestartProofTest {
     assertThat(rejoins(1)).isFalse();
   }
 
+  /** The giver holds a later pledge and lacks the entries, so only the stamp can tell. */
+  @Test
+  void memoryFromBeforeThePledgeProvesNothing() {
+    group.write(10, 100);
+    SimDisk.Snapshot disk = world.disk(1).snapshot();
+    SimMachineMemory memory = world.machineMemory(1).copy();
+    world.setLoss((_, to, method) -> to == 2 && !method.equals(RaftApi.RECEIPT.name()));
+    group.write(10, 100);
+    dies(0);
+    world.kill(1);
+    world.setLoss((_, _, _) -> false);
+
+    world.disk(1).restore(disk);
+    world.machineMemory(1).restore(memory);
+    assertThat(rejoins(1)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "3,false"})
+  void aPledgedProofCountsOnlyIfItsClockHasKeptTime(int secondsLost, boolean holds) {
+    dies(2);
+    world.kill(1);
+    world.runFor(Duration.ofSeconds(5));
+    group.adapter = host -> withClockBehind(host, Duration.ofSeconds(secondsLost));
+
+    assertThat(rejoins(1)).isEqualTo(holds);
+  }
+
   /** The copy is pledged to a member that is then cut off, and the dead one comes back. */
   @ParameterizedTest
   @CsvSource({"10,false", "70,false", "10,true"})

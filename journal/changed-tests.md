@@ -560,7 +560,7 @@ A model that wrote none of them read the changes between c80d65c2 and 3611dfc8, 
 | `token_removed_by_hand_returns`, and its sibling for a replaced control | They watch a starting gateway from its first answer on, and no longer from the start of its process | Stricter. The first had failed in CI, where the gateway took over 8 s to listen, so the script saw no answer at all. That start costs 6 to 8 s of CPU, in 0.12.0 too, and was not the script's subject. The sibling used to pass if the gateway never answered |
 | `RestartProofTest`, about 16 cases | The third member has been dead for 1.1 s, or cut off for 12 s, before the restart | Looser, by [the pledges' cost](pledges.md#what-it-costs). The cases that must refuse need it too, or they would pass for lack of a pledge |
 | The same, a peer that dies after the stop, and a paused one | They now require the wait | Reversed, since that availability was given up. The known issues say so |
-| The same, memory that is put back with its disk | It has a further row | **Its rows now pass for lack of a pledge,** so it no longer guards the stamp or the lost clock |
+| The same, memory that is put back with its disk | It has a further row | Its rows now pass for lack of a pledge, so it no longer guards the stamp or the lost clock. Two cases were added for those afterwards, and fail without them |
 | `RecoveryScenariosTest`, `PlantedBugsTest` | The same wait, and an assertion that the old disk stays out | Justified. The planted bug now fails that assertion, and no longer shows the loss from end to end |
 | `ForecastTest`, `ShadowTrafficCheckTest` | A heavy trial takes 5.75 s, not 7.75, and a cutover follows the digests within 0.6 s | It follows [the design](split-builds.md#the-trial-and-the-digests). Two new cases keep the wait for slow copies, and for one that is left behind |
 | `SparePaceTest`, `ReplayPaceTest` | The pace follows the idle share, and its least falls from 0.28 to 0.1 | A new rule, which is held as tightly |

@@ -1,6 +1,6 @@
 # Two slow row nodes divide their shards
 
-Current. It closes [an open case of the third copy](third-copy.md#two-starved-copies-of-a-shard), and shortens [the trial](shadow-reads.md). None of it has run at full scale.
+Current. It closes [an open case of the third copy](third-copy.md#two-starved-copies-of-a-shard), and shortens [the trial](shadow-reads.md). Its first trigger [misfired at full scale](#at-full-scale), and all other figures here are of that trigger.
 
 ## The problem
 
@@ -13,7 +13,7 @@ The trial then took another 1.75 s, since it counted only after the digests.
 The plan was that all three holders take their shards in different orders. The code stood against that in two ways. A node builds five of its nine shards at once, so an order among them changes little. And its copies catch up only when the whole step has ended.
 A node must therefore leave builds out, and the operator's pause already does that: the step skips the copy, and keeps what was fetched for it. So control sends a node a plan in which some shards are paused, and no message or format changed.
 
-`SplitBuilds` divides the shards once the second of three nodes is 2 s behind both the first and the cluster's usual node, and is set to end 6 s behind. It needs no word of who is starved, since it goes by progress.
+`SplitBuilds` divides the shards once the second of three nodes is 6 s behind both the first and the cluster's usual node, and by an eighth of the backfill's time so far. It needs no word of who is starved, since it goes by progress.
 The quickest node builds everything, so every shard keeps one calm copy after the cutover. The paused copies then come from siblings' files, which costs a node that serves less than a build.
 What a node had fetched ahead for its catch-up used to be dropped if the set of shards changed. It now serves any part of them.
 
@@ -51,6 +51,21 @@ These ran once each on a 32-core machine, with `--seed 440817 --baseline-s 20 --
 - One starved row node and one list node cost 4%, where 15% is allowed. Nothing here changed that case, so [the earlier 31%](runs/box-runs-of-0.12.0.md#trials) was probably the disk, as suspected.
 - With two starved row nodes, the copies were live 17% later than with none, and had been 55% later. The earlier code's host was busier in that run. **The limit of 30% for the whole move is not shown.**
 
+## At full scale
+
+The first trigger wanted a lag of only 2 s, if that was set to grow to 6 s by the end of the builds. In [the first full run](runs/where-the-time-goes-in-0.13.0.md) it divided six of the sixteen groups, about 10 s into the builds. None of those twelve machines was starved: ten lost under 0.13 of their four cores, and two up to 0.3.
+Their fetch had ended a second or two after a sibling's, and the rule took that head start for a difference in speed.
+
+| seconds from the command | builds done | last digest |
+| --- | --- | --- |
+| the 36 machines that built all nine shards | 53 to 71 | 61 to 85 |
+| the 12 that divided theirs | 54 to 65 | **92 to 145** |
+
+So it gained nothing there, and cost `whole_s` a minute. A paused copy comes from a sibling only after the cutover, and one shard after another, at 6 to 17 s each. The small cluster above had hidden that cost.
+
+The rule now waits for a lag that has really happened, and predicts nothing. In control's model, two machines at half speed still cost a move under a fifth, and two that begin 4 s late are no longer divided. The small cluster was not measured again, and its gain will be a few seconds less.
+One case of control's test changed with it: the slower of two nodes keeps one shard of eight where it kept two, since the other is further on by then.
+
 ## The trial and the digests
 
 | change | its own gain |
@@ -71,7 +86,7 @@ These ran once each on a 32-core machine, with `--seed 440817 --baseline-s 20 --
 
 ## Wrong guesses
 
-- A lag of 3 s, checked from mark to mark, showed only after 12 s of a build of 16. The rule now looks at where the lag is heading.
+- A lag of 3 s, checked from mark to mark, showed only after 12 s of a build of 16. The rule then looked at where the lag was heading, which [was worse](#at-full-scale).
 - I released each paused copy at its shard's cutover. In one move half of the shards cut over a round before the rest. Their third copies then kept a node busy, which held the rest for 13 s. They now wait for those.
 
 ## What stands in the way

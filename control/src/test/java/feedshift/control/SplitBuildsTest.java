@@ -65,14 +65,23 @@ class SplitBuildsTest {
   void theSlowerOfTheTwoGetsFewerShards() {
     fetch(bench, 0.6, 0.25);
     bench.runUntil(() -> !deferredOn(ROW_C).isEmpty());
-    assertThat(deferredOn(ROW_B)).hasSize(2);
-    assertThat(deferredOn(ROW_C)).hasSize(6).doesNotContainAnyElementsOf(deferredOn(ROW_B));
+    assertThat(deferredOn(ROW_B)).hasSize(1);
+    assertThat(deferredOn(ROW_C)).hasSize(7).doesNotContainAnyElementsOf(deferredOn(ROW_B));
   }
 
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 0.3", "0.9, 0.9", "0.6, 0.1"})
   void nothingIsDeferredWhereThatWouldGainLittle(double second, double third) {
     fetch(bench, second, third);
+    assertNothingIsDeferred();
+  }
+
+  @Test
+  void norBetweenSoundNodesThatBeginAFewSecondsLate() {
+    fetch(bench, 0.01, 0.01);
+    bench.run(4000);
+    bench.store(ROW_B).pace = 1;
+    bench.store(ROW_C).pace = 1;
     assertNothingIsDeferred();
   }
 

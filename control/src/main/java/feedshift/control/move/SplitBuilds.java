@@ -33,11 +33,11 @@ import org.slf4j.LoggerFactory;
 public final class SplitBuilds {
   private static final Logger LOG = LoggerFactory.getLogger(SplitBuilds.class);
 
-  /** Progress comes in leaps, so a shorter lag says nothing. */
-  private static final long LEAST_LAG_MILLIS = 2000;
+  /** Third copies come much later after a split, and sound machines differ by a few seconds too. */
+  private static final long LEAST_LAG_MILLIS = 6000;
 
-  /** Third copies come later after a split, so the lag must be set to grow to this by the end. */
-  private static final long FINAL_LAG_MILLIS = 6000;
+  /** They differ by more in a longer backfill, so the lag must also be this share of its time. */
+  private static final double LEAST_LAG_SHARE = 1.0 / 8;
 
   /** From this progress on, a build shows how fast its node is. */
   private static final double UNDER_WAY = 0.55;
@@ -125,7 +125,7 @@ public final class SplitBuilds {
                   Comparator.<Integer>comparingDouble(node -> -progress.getOrDefault(node, 0.0))
                       .thenComparing(node -> node))
               .toList();
-      if (isDue(quickestFirst, progress)
+      if (isDue(quickestFirst, progress, took(numbers.getFirst()))
           && isLarge(numbers.getFirst())
           && numbers.stream().allMatch(this::areAllAtWork)) {
         split(numbers, quickestFirst.subList(1, 3), progress).stream()
@@ -187,7 +187,7 @@ public final class SplitBuilds {
   }
 
   /** Whether the second of three nodes trails both the first and the cluster's usual node. */
-  private boolean isDue(List<Integer> quickestFirst, Map<Integer, Double> progress) {
+  private boolean isDue(List<Integer> quickestFirst, Map<Integer, Double> progress, long took) {
     double[] own =
         quickestFirst.stream().mapToDouble(node -> progress.getOrDefault(node, 0.0)).toArray();
     double[] others =
@@ -204,8 +204,7 @@ public final class SplitBuilds {
     }
     unreached.removeIf(mark -> mark.progress <= own[1]);
     long lag = unreached.isEmpty() ? 0 : fleet.now() - unreached.getFirst().at;
-    double built = (own[1] - FETCHED) / (1 - FETCHED);
-    return lag >= Math.max(LEAST_LAG_MILLIS, FINAL_LAG_MILLIS * built)
+    return lag >= Math.max(LEAST_LAG_MILLIS, LEAST_LAG_SHARE * took)
         && own[1] < NEARLY_BUILT
         && own[2] >= UNDER_WAY
         && speed(own[1]) <= WIDEST_SPEED_RATIO * speed(own[2]);
@@ -236,8 +235,7 @@ public final class SplitBuilds {
       int builder = (bytes[0] + size) / speeds[0] <= (bytes[1] + size) / speeds[1] ? 0 : 1;
       bytes[builder] += size;
       fleet.defer(number, rows(number) & fleet.on(number, pair.get(1 - builder)::equals));
-      long took = fleet.now() - beganAt.getOrDefault(number, fleet.now());
-      lapsesAt.put(number, fleet.now() + Math.max(LEAST_PATIENCE_MILLIS, took));
+      lapsesAt.put(number, fleet.now() + Math.max(LEAST_PATIENCE_MILLIS, took(number)));
       split.set(number);
     }
     int first = numbers.getFirst();
@@ -246,6 +244,11 @@ public final class SplitBuilds {
         fleet.names(first, rows(first) & fleet.on(first, pair::contains)),
         split);
     return split;
+  }
+
+  /** For how many milliseconds the shard has been in its backfill. */
+  private long took(int number) {
+    return fleet.now() - beganAt.getOrDefault(number, fleet.now());
   }
 
   private boolean isLarge(int number) {

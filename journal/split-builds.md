@@ -79,7 +79,7 @@ One case of control's test changed with it: the slower of two nodes keeps one sh
 
 | option | why |
 | --- | --- |
-| **All three divide their shards** | In its one even run it gained nothing, and the last copy came 10 s after the cutover. Speeds are known only after a tenth of the build, and what a paused copy has built by then is lost. Every node then copies files while it serves, and any slow node holds the move. By arithmetic it would gain 3 to 5 s at full scale |
+| **All three divide their shards,** as [this patch](split-builds-three-way.patch) to a draft of `SplitBuilds` does | In its one even run it gained nothing, and the last copy came 10 s after the cutover. Speeds are known only after a tenth of the build, and what a paused copy has built by then is lost. Every node then copies files while it serves, and any slow node holds the move. By arithmetic it would gain 3 to 5 s at full scale |
 | Drop the spare copy in place of pausing it | Not built. The death of either other node would then cost a whole fetch |
 | Divide them before the fetch | Not built, for the same reason. It would spare the row nodes a third of their bytes |
 | No wait for a third copy's digest | Not built. It would save 1.25 s at most, since the other two must be tried with its load anyway |

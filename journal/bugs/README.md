@@ -435,6 +435,7 @@ Scripts: `faults/replicas`.
 - [An emptied log node ran out of memory while it copied a long history](emptied-log-node-runs-out-of-memory.md)
 - [An old receipt let a replica forget a saved event](old-receipt-lets-a-replica-forget-a-saved-event.md)
 - [An older cluster file let a replaced machine vote, and revived a token](stale-file-lets-a-replaced-machine-vote.md)
+- [Beside a member that took no calls, a crash stopped the data center](deaf-member-keeps-ending-a-pledge.md)
 - [Deleting large files stalled acknowledgements](deleted-files-stall-acknowledgements.md)
 - [Failed writes to a segment, the roster and a mark were passed over](failed-writes-of-the-log-are-passed-over.md)
 - [Many partitions ended log nodes](many-partitions-end-log-nodes.md)

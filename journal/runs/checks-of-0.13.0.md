@@ -17,6 +17,20 @@ Twelve of those 16 are fixed, and one of the twelve is only narrowed. The [known
 
 The four recorded runs of the fixes all got a failing verdict. Their checker still expected `after=now` to wait, and calls were slow on the busy cores. In one upgrade, 178 calls failed, which is the first lead below.
 
+## The work on speed, and the pledges
+
+A seventh independent test, by a model, had four to six cores. It found no lost data and no wrong answer, and two outages that the [pledges](../pledges.md) had caused.
+One [is mended](../bugs/deaf-member-keeps-ending-a-pledge.md). The other, a minute's wait after a firewall's resets and a death, is a known issue.
+
+| run | result |
+| --- | --- |
+| nine moves of about 10M events, with two starved row nodes, kills, a pause and a rollback | Sampled feeds and counters matched its model, and no copies differed |
+| three recorded runs: beside nodes of 0.12.0, with refills and power cuts, and with partial cuts and drains | No new wrong answer. Calls failed while two log nodes were down. Five writes took up to 3.8 s while one log node's answers were dropped, which was not traced |
+| a pledged proof that was put back with its disk, with the pledge current, ended and lapsed | Nothing was lost |
+| a list node that returns after a rollback | No read failed |
+
+Its recorded runs came before the last mends of the pledges, and it did not try the stricter trigger of [split builds](../split-builds.md#at-full-scale).
+
 ## Leads
 
 These come from reading, unless they say otherwise. Nobody has shown them or ruled them out.
@@ -48,6 +62,8 @@ These come from reading, unless they say otherwise. Nobody has shown them or rul
 - If one gateway gets all the dear reads, a row store that stalls on those may pass the trial.
 - `Pages.retryDisk` holds the lock of all pages while it asks a disk that may hang.
 - In a mixed cluster, a report of 0.12.0 agrees with two new ones that differ from each other.
+- At full scale, control named 11 of the 24 gateways as far slower than the others in their calls to row nodes, around the cutover, and so did not go by them. That rule may be too quick to discount a gateway.
+- Nobody has tried a row node's rehearsal on a full disk, split builds beside optional views, or a gateway's load of restaurants in a second move.
 - A deep cursor in a list store's long row walks all earlier chunks on the network thread. One unfollow rewrites a whole home feed there in one piece.
 - While gateways are upgraded and the log is not, each watcher with a viewer makes a read of its own every 400 ms.
 - One session's 409 makes a client forget what its stream has given.

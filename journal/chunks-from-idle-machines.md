@@ -53,6 +53,8 @@ A throwaway benchmark packed 400,000 events in the history's mix, from memory, w
 
 That takes about an eighth off what a fetch costs a log machine, by arithmetic. It came after the runs above.
 
+[At full scale](runs/where-the-time-goes-in-0.13.0.md#requests), with both changes and four cores, the fetch raised the usual second's ack p99 by 13 to 40%. The move's ratios were 1.71 and 1.18.
+
 ## Options that were not built
 
 | option | why not |

@@ -14,7 +14,7 @@
 There were two runs of `bench --scale full --baseline-s 60`, each on fresh machines that were taken as they came. Each side had 12 log machines, 24 row machines, 20 list machines and 12 gateways of 4 cores, and 3 control machines of 2, in three zones.
 The hosts file gave each machine its role, and `deploy` had no options. Another 24 machines sent the load.
 
-| | [the first run](full-0.12.0-faults.json) | [the second](../../results/full.json) |
+| | [the first run](full-0.12.0-faults.json) | [the second](full-0.12.0.json) |
 | --- | --- | --- |
 | commit and seed | 697a134e, 7120451 | 2a570345, 5531907 |
 | a log machine's cores, and all cores | 3, 532 | 4, 556 |

@@ -85,7 +85,7 @@ final class BuildOrder {
         : chosen;
   }
 
-  boolean isLarge(int number, int copy) {
+  private boolean isLarge(int number, int copy) {
     return fleet.listBytesBeside(number, copy)
         >= Math.min(LARGE_BYTES, fleet.heapBytes(number, copy) / 2);
   }

@@ -214,7 +214,7 @@ public final class ShadowTrafficCheck {
 
   /** The row copies that have background work under way, or are about to digest. */
   private long working(int number, Shard shard, boolean isBlocked) {
-    long rows = shard.holders() & Shard.ROWS & ~fleet.stuck(number) & ~fleet.waiting(number);
+    long rows = shard.holders() & Shard.ROWS & ~fleet.stuck(number);
     if (shard.isHeldByPause() || fleet.givesWay(number)) {
       return 0;
     }

@@ -77,7 +77,7 @@ The [index of bugs](bugs/README.md) lists, by topic, each bug that was found aft
 | [early-digests](early-digests.md) | a held move's cut is named during the fetch |
 | [digests-ahead](digests-ahead.md) | list copies are read during the build, and at the cut only where they have changed |
 | [third-copy](third-copy.md) | a shard cuts over on two row copies, and the third is compared with a list copy later |
-| [split-builds](split-builds.md) | two slow row nodes divide their shards, and the trial counts beside the digests; why all three do not |
+| [split-builds](split-builds.md) | slow row nodes that divide their shards, and why that was taken out; the trial counts beside the digests |
 | [forecast](forecast.md) | one model of the work left gives the plan and the time left |
 | [leader-memory](leader-memory.md) | what a leader knows is recorded, heard again, or a timer that may restart |
 | [waits](waits.md) | `--wait` succeeds on evidence, and ends when control says that it is blocked |

@@ -1,6 +1,7 @@
 # Two slow row nodes divide their shards
 
-Current. It closes [an open case of the third copy](third-copy.md#two-starved-copies-of-a-shard), and shortens [the trial](shadow-reads.md). Its first trigger [misfired at full scale](#at-full-scale), and all other figures here are of that trigger.
+**On separate machines this was taken out again,** since it [did harm at full scale](#at-full-scale). Commit 5608b690 has its code, and [that case of the third copy](third-copy.md#two-starved-copies-of-a-shard) is still open.
+The rule for one machine holds, and so does [the shorter trial](#the-trial-and-the-digests). The figures of the small cluster are of the first trigger.
 
 ## The problem
 
@@ -63,8 +64,11 @@ Their fetch had ended a second or two after a sibling's, and the rule took that 
 
 So it gained nothing there, and cost `whole_s` a minute. A paused copy comes from a sibling only after the cutover, and one shard after another, at 6 to 17 s each. The small cluster above had hidden that cost.
 
-The rule now waits for a lag that has really happened, and predicts nothing. In control's model, two machines at half speed still cost a move under a fifth, and two that begin 4 s late are no longer divided. The small cluster was not measured again, and its gain will be a few seconds less.
-One case of control's test changed with it: the slower of two nodes keeps one shard of eight where it kept two, since the other is further on by then.
+The second trigger waited for a lag that had really happened. In control's model, two machines at half speed still cost a move under a fifth, and two that began 4 s late were no longer divided.
+But the second full run failed it both ways. It divided one sound pair, which made the east whole after 133 s, where its other nodes were after 78. And it left alone the one pair that was slow, since the slower was still fetching.
+
+So in two runs it had made seven divisions, none of which gained anything, and had missed the case that it was built for. It was taken out, and the code without it has not run at full scale.
+A further try should first make a paused copy cheap, by copying several shards at once and before the cutover. That would also free `whole_s` from one slow machine, which now builds everything itself.
 
 ## The trial and the digests
 
@@ -91,9 +95,8 @@ One case of control's test changed with it: the slower of two nodes keeps one sh
 
 ## What stands in the way
 
-The quickest machine of the worst three now sets the time, so the cutover can come no sooner than the usual machine's 75 s in the first full run. Only a shorter fetch and less work for each entry can lower that.
-A node with fewer than about six shards, or one whose content shard is most of its work, gains less. The time left that the status shows does not foresee a division.
+The second quickest machine of the worst three sets the cutover's time, and the slowest machine sets `whole_s`. [The full runs](runs/where-the-time-goes-in-0.13.0.md#what-stands-in-the-way) measure both.
 
 ## Tests
 
-Control's `SplitBuildsTest` counts each node's digests, and steps through deaths, a new leader, a hold and a rollback. The simulation's does the same with real stores. `ThirdCopyTest`, `ShadowTrafficCheckTest`, `DigesterTest` and `AdvancerTest` have the other changes.
+The division's own tests went with it. `ThirdCopyTest`, `ShadowTrafficCheckTest`, `DigesterTest` and `AdvancerTest` have the other changes.

@@ -47,7 +47,7 @@ These rest on arithmetic, and were not built.
 
 ### Two starved copies of a shard
 
-Since 0.13.0, [the two divide their shards](split-builds.md). In [the second full run of 0.12.0](runs/where-the-time-goes-in-0.12.0.md), two of the three machines that held the same nine shards lost about 40% of their cores. Their copies were live 13 and 25 s after the sound machine's.
+This is open. [Letting the two divide their shards](split-builds.md) was built, and taken out again. In [the second full run of 0.12.0](runs/where-the-time-goes-in-0.12.0.md), two of the three machines that held the same nine shards lost about 40% of their cores. Their copies were live 13 and 25 s after the sound machine's.
 The quicker one then took 23 s for its digests, and the sound one 10. The other shards had been ready for 22 to 31 s by then.
 A side's 24 machines form eight such threes. So two starved machines meet in 9% of moves, two of three in 25%, and two of four in 47%.
 

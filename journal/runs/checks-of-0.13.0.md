@@ -29,7 +29,7 @@ One [is mended](../bugs/deaf-member-keeps-ending-a-pledge.md). The other, a minu
 | a pledged proof that was put back with its disk, with the pledge current, ended and lapsed | Nothing was lost |
 | a list node that returns after a rollback | No read failed |
 
-Its recorded runs came before the last mends of the pledges, and it did not try the stricter trigger of [split builds](../split-builds.md#at-full-scale).
+Its recorded runs came before the last mends of the pledges. Its moves still had the [division of builds](../split-builds.md), which was taken out afterwards.
 
 ## Leads
 
@@ -63,7 +63,8 @@ These come from reading, unless they say otherwise. Nobody has shown them or rul
 - `Pages.retryDisk` holds the lock of all pages while it asks a disk that may hang.
 - In a mixed cluster, a report of 0.12.0 agrees with two new ones that differ from each other.
 - At full scale, control named 11 of the 24 gateways as far slower than the others in their calls to row nodes, around the cutover, and so did not go by them. That rule may be too quick to discount a gateway.
-- Nobody has tried a row node's rehearsal on a full disk, split builds beside optional views, or a gateway's load of restaurants in a second move.
+- At full scale, one list node found its memory short near the end of the load, and dropped three spare copies for two minutes.
+- Nobody has tried a row node's rehearsal on a full disk, or a gateway's load of restaurants in a second move.
 - A deep cursor in a list store's long row walks all earlier chunks on the network thread. One unfollow rewrites a whole home feed there in one piece.
 - While gateways are upgraded and the log is not, each watcher with a viewer makes a read of its own every 400 ms.
 - One session's 409 makes a client forget what its stream has given.

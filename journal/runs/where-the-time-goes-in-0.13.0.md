@@ -108,7 +108,7 @@ After the power cut, control was ready in 9 s, most log nodes in 10 to 12, the r
 ## What stands in the way
 
 1. **One slow row machine holds `whole_s`, by 79 s in the second run.** It builds all of its copies itself, though its siblings' were verified long before.
-2. **Two slow holders of a shard still hold every shard,** by about 22 s. The rule that should divide their work picks the wrong pairs, and costs up to a minute of `whole_s` each time.
+2. **Two slow holders of a shard still hold every shard,** by about 22 s. The rule that should have divided their work picked the wrong pairs, and [was taken out](../split-builds.md#at-full-scale) after these runs. Without it, the first run would probably have been whole after about 85 s, and the second no sooner. That has not run.
 3. **A sound side takes about 70 s:** 33 to 40 for the fetch, 20 for the builds, and 15 for the catch-up, the digests and the trial. Row machines are 77 to 84% busy in the first two, and two fifths of the fetch's work is sending. So it takes fewer bytes between row nodes, or less work for each entry.
 4. **A log disk's stall of under a second breaks the worst 10 s of writes,** with or without a move.
 5. **After a power cut, the row nodes' catch-up takes 25 s,** and the hot sets take minutes to fill.

@@ -36,6 +36,8 @@ Each cell has the median and the mean. In those seconds the lowered workers got 
 
 So workers are now lowered on a shared machine too, if it has 16 cores or more. A smaller one is left as it was. On four full cores, the same turns took the usual second's page p99 from 159 ms to 110, but its slowest post from 1.4 s to 1.6. There cuts have no time to spare, and 69 calls failed in that run, under all three settings.
 
+No whole run on a quiet host has shown the gain. [The only later run of `stars`](runs/box-runs-of-0.13.0.md#stars-and-social) met a very busy host, and was worse than 0.12.0's beside it.
+
 Two other cures were not built.
 
 - **Keeping the workers to the move's part of the cores** would let an import displace the builds, and slow the loading of a history.

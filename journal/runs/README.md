@@ -4,7 +4,7 @@ Each entry records measurements or checks of one commit, the worse runs too. [Pe
 
 | release | on separate machines | on one machine | checks under faults, and CI |
 | --- | --- | --- | --- |
-| 0.13.0 | [where the time goes](where-the-time-goes-in-0.13.0.md), [what slows writes in a fetch](what-slows-writes-in-a-fetch.md) | [cost of the fixes](cost-of-0.13.0.md) | [checks and leads](checks-of-0.13.0.md) |
+| 0.13.0 | [where the time goes](where-the-time-goes-in-0.13.0.md), [what slows writes in a fetch](what-slows-writes-in-a-fetch.md) | [moves](box-runs-of-0.13.0.md), [cost of the fixes](cost-of-0.13.0.md) | [checks and leads](checks-of-0.13.0.md) |
 | 0.12.0 | [where the time goes](where-the-time-goes-in-0.12.0.md), with a lost zone, a power cut and a partition | [moves](box-runs-of-0.12.0.md), also beside the first version, in every shape, and with no throttle, a dead node and starved ones | [checks](checks-of-0.12.0.md), [CI](ci-of-0.12.0.md), [its scripts on starved cores](starved-scripts-of-0.12.0.md), [following the manual](following-the-manual.md) |
 | 0.11.0 | [where the time goes](where-the-time-goes-in-0.11.0.md) | | [checks](checks-of-0.11.0.md), [CI](ci-of-0.11.0.md) |
 | 0.10.0 | [where the time goes](where-the-time-goes-in-0.10.0.md) | [cost of the fixes](cost-of-0.10.0.md) | [checks](checks-of-0.10.0.md), [second checks](second-check-of-0.10.0.md), [CI](ci-of-0.10.0.md) |
